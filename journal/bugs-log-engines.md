@@ -20,3 +20,18 @@ late replies, and `ClientMemoryTest` now measures memory across 400 MiB of reads
 
 `WriterIT` found that a writer which resumes after its log cluster was retired called a closed client, which threw and halted the node.
 `CloseSafeSegmentStore` and a contract test cover both engines.
+
+## Two disk faults that shortened a segment without an error
+
+Both were known limits, and `LostEntriesTest` now covers them.
+
+| Fault | Cause | Fix in `DiskTrust` |
+| --- | --- | --- |
+| Two disks lost at once | A stale bookie took its peers' word if one of them had kept its disk, although that one may have lagged. The repair also skipped an entry that no bookie had, when the second disk was lost during the first one's repair. | A stale bookie concludes nothing while a peer is stale. The health check fails, and only an operator's `accept-data-loss` file ends the wait. |
+| A rollback of under a second, with the other copy down | The disk counter lags the appends, and a disk that it found current did not wait for a missing peer. | Only a clean stop, which advances the counter after the last ack, proves a disk complete. After a crash both peers must answer. |
+
+The price is availability under two faults: with one zone down, a segment whose writer died and whose second bookie crashed waits for the
+zone. A writer that survives closes its own segment, and needs no bookie for that.
+
+One case cannot be fixed: an undetected rollback of one disk, and the loss of the only other copy. Every surviving byte is then what a plain
+crash of the first bookie would have left. Refusing to go on would need an operator after each power loss that destroys one disk.

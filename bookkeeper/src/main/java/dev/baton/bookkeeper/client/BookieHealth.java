@@ -69,6 +69,15 @@ final class BookieHealth {
   }
 
   private HealthCheck checkDurability() {
+    List<String> stale = listBookies(BookieStatus::staleDisk);
+    if (listZones(server -> stale.contains(server.name())).size() >= LedgerRecord.ACK_QUORUM) {
+      return new HealthCheck(
+          "durability",
+          Outcome.FAILED,
+          stale
+              + " have empty or old disks, so the ends of the open segments that they share are unknown",
+          "To go on without the records that only those disks had, create the file accept-data-loss in the data directories of these log servers.");
+    }
     List<String> repairing =
         listBookies(status -> status.staleDisk() || status.incompleteLedgerCount() > 0);
     return repairing.isEmpty()

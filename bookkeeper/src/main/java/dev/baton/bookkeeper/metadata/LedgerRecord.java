@@ -6,6 +6,8 @@ import com.google.common.hash.Hashing;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.Table;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.bookkeeper.client.api.LedgerMetadata.State;
 
 /**
@@ -58,6 +60,11 @@ public record LedgerRecord(
 
   public LedgerRecord withTrimOffset(long newTrimOffset) {
     return new LedgerRecord(segment, bookies, state, end, lengthBytes, newTrimOffset);
+  }
+
+  /** Returns those of {@code statuses}, by name, that belong to the peers of {@code bookie}. */
+  public List<BookieStatus> selectPeers(String bookie, Map<String, BookieStatus> statuses) {
+    return listPeers(bookie).stream().map(statuses::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns the bookies other than {@code bookie}. */

@@ -14,7 +14,6 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
-import dev.baton.node.DiskCounter;
 import dev.baton.node.LogServerSettings;
 import dev.baton.node.NodeContext;
 import io.netty.buffer.ByteBufAllocator;
@@ -42,9 +41,15 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedBookie implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBookie.class);
 
+  private static final long STOP_TIMEOUT_MS = 2_000;
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
   private final String name;
   private final DiskSpace diskSpace;
-  private final DiskCounter counter;
+  private final DiskTrust disk;
   private final LedgerGuard guard;
   private final SlicedLedgerStorage storage = new SlicedLedgerStorage();
   private final BookieConnections peers;
@@ -71,7 +76,7 @@ final class EmbeddedBookie implements Service {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
       // By default, each killed process leaves a copy of this library in /tmp.
       NativeLibraryLoader.getInstance().loadLibrary(node.dataDirectory().toString());
-      counter = new DiskCounter(BookieSettings.getLedgerDirectory(node), cluster.metadata(), name);
+      disk = new DiskTrust(node);
       guard = new LedgerGuard(table, name);
       peers = new BookieConnections(settings.logCluster(), cluster);
       LedgerDirsManager directories = BookieSettings.createDirectoryManager(configuration);
@@ -84,7 +89,7 @@ final class EmbeddedBookie implements Service {
           ByteBufAllocator.DEFAULT);
       bookie =
           new GuardedBookie(configuration, storage, directories, guard, diskSpace, this::getStatus);
-      repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, peers);
+      repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, disk, peers);
       server =
           new BookieServer(
               configuration,
@@ -105,11 +110,11 @@ final class EmbeddedBookie implements Service {
         | SecurityException e) {
       throw new IllegalStateException("cannot start log server " + name + ": " + e.getMessage(), e);
     }
-    if (counter.isStale()) {
+    if (disk.isStale()) {
       LOG.warn("The disk of {} is empty or old; restoring it from the other log servers", name);
     }
     scheduleTask("disk counter", this::advanceCounter);
-    scheduleTask("limbo resolution", new LimboResolver(name, guard, counter, peers)::resolveBounds);
+    scheduleTask("limbo resolution", new LimboResolver(name, guard, disk, peers)::resolveBounds);
     scheduleTask("repair", repairer::repairLedgers);
     scheduleTask(
         "garbage collection", new LedgerCollector(table, ledgers, storage, guard)::collectGarbage);
@@ -124,13 +129,13 @@ final class EmbeddedBookie implements Service {
         name,
         diskSpace.getFreeBytes(),
         diskSpace.isWritable(),
-        counter.isStale(),
+        disk.isStale(),
         repairer.getIncompleteLedgerCount());
   }
 
   /** Returns whether it has made up for its downtime, so that the next bookie may be restarted. */
   boolean hasCaughtUp() {
-    return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && !counter.isStale();
+    return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && !disk.isStale();
   }
 
   @Override
@@ -142,11 +147,17 @@ final class EmbeddedBookie implements Service {
     server.shutdown();
 
     peers.close();
+    runTask("clean stop", this::recordStop);
+  }
+
+  private void recordStop() throws IOException {
     // A copy of the disk from before the last append is stale from now on.
-    CompletableFuture.runAsync(
-            () -> runTask("disk counter", counter::advanceCount), Thread::startVirtualThread)
-        .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
+    CompletableFuture.runAsync(disk::advanceCount, Thread::startVirtualThread)
+        .orTimeout(STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .join();
+    if (!storage.hasFailed() && (disk.isComplete() || guard.listLimbo().isEmpty())) {
+      disk.recordCleanStop();
+    }
   }
 
   /**
@@ -163,22 +174,24 @@ final class EmbeddedBookie implements Service {
                 list.orElse(BookieList.EMPTY).withServers(settings.servers(), members::contains)));
   }
 
-  private void advanceCounter() {
-    if (counter.isStale() && guard.listLimbo().isEmpty()) {
-      LOG.info("Restored the open segments of {}", name);
-      counter.markRestored();
+  private void advanceCounter() throws IOException {
+    if (guard.listLimbo().isEmpty()) {
+      if (disk.isStale()) {
+        LOG.info("Restored the open segments of {}", name);
+      }
+      disk.markRestored();
     }
-    counter.advanceCount();
+    disk.advanceCount();
   }
 
-  private void scheduleTask(String taskName, Runnable task) {
+  private void scheduleTask(String taskName, Task task) {
     tasks.scheduleWithFixedDelay(() -> runTask(taskName, task), 0, 1, TimeUnit.SECONDS);
   }
 
-  private static void runTask(String taskName, Runnable task) {
+  private static void runTask(String taskName, Task task) {
     try {
       task.run();
-    } catch (UnavailableException | CorruptDataException | CompletionException e) {
+    } catch (IOException | UnavailableException | CorruptDataException | CompletionException e) {
       LOG.debug("The {} task will be retried", taskName, e);
     } catch (RuntimeException e) {
       FatalErrors.haltProcess(e);

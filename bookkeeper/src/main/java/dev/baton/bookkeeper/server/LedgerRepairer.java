@@ -35,6 +35,7 @@ final class LedgerRepairer {
   private final GuardedBookie bookie;
   private final SlicedLedgerStorage storage;
   private final LedgerGuard guard;
+  private final DiskTrust disk;
   private final BookieConnections peers;
   private final RateLimiter bandwidth = RateLimiter.create(MAX_BYTES_PER_SECOND);
 
@@ -51,12 +52,14 @@ final class LedgerRepairer {
       GuardedBookie bookie,
       SlicedLedgerStorage storage,
       LedgerGuard guard,
+      DiskTrust disk,
       BookieConnections peers) {
     this.self = self;
     this.ledgers = ledgers;
     this.bookie = bookie;
     this.storage = storage;
     this.guard = guard;
+    this.disk = disk;
     this.peers = peers;
   }
 
@@ -133,10 +136,7 @@ final class LedgerRepairer {
     }
   }
 
-  /**
-   * Returns false if no running peer has the entry at {@code missingOffset} and another may have
-   * it.
-   */
+  /** Returns false if no running peer has the entry at {@code missingOffset}, and it may exist. */
   private boolean copyBatch(LedgerRecord ledger, long missingOffset, long targetEnd) {
     long gapEnd =
         skipEntries(
@@ -156,12 +156,22 @@ final class LedgerRepairer {
         return true;
       }
     }
-    if (!Collections.disjoint(failedPeers, ledger.bookies())) {
+    if (!isAbsenceProven(ledger)) {
       return false;
     }
     // No bookie has the entry: it was trimmed, or is a gap among appends that were never confirmed.
     verifiedEnds.put(ledger.ledgerId(), missingOffset + 1);
     return true;
+  }
+
+  private boolean isAbsenceProven(LedgerRecord ledger) {
+    if (!Collections.disjoint(failedPeers, ledger.bookies())) {
+      return false;
+    }
+    // A peer's disk may have been lost since the limbo was bounded.
+    return ledger.isClosed()
+        || !disk.isStale()
+        || disk.isConclusive(ledger.selectPeers(self, Futures.awaitResult(peers.readStatuses())));
   }
 
   private List<StoredEntry> readFromPeer(

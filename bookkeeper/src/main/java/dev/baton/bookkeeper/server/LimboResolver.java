@@ -5,10 +5,8 @@ import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
-import dev.baton.node.DiskCounter;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.common.concurrent.FutureUtils;
 
@@ -16,22 +14,19 @@ import org.apache.bookkeeper.common.concurrent.FutureUtils;
  * Bounds the entries that a bookie may have acknowledged before it started (see {@link
  * LedgerGuard}).
  *
- * <p>Each entry that it helped to confirm is also on one of its two peers, so the bound is the
- * higher of their ends. A stale disk needs both answers. A disk that the {@link DiskCounter} found
- * current asks the peers that are running, which covers a rollback too short for the counter to
- * detect.
+ * <p>The bound is the higher of its peers' ends. {@link DiskTrust} decides which answers it needs.
  */
 final class LimboResolver {
   private final String self;
   private final LedgerGuard guard;
-  private final DiskCounter counter;
+  private final DiskTrust disk;
   private final BookieConnections peers;
   private final long startMs = ThreadEventLoop.readMonotonicMs();
 
-  LimboResolver(String self, LedgerGuard guard, DiskCounter counter, BookieConnections peers) {
+  LimboResolver(String self, LedgerGuard guard, DiskTrust disk, BookieConnections peers) {
     this.self = self;
     this.guard = guard;
-    this.counter = counter;
+    this.disk = disk;
     this.peers = peers;
   }
 
@@ -46,7 +41,7 @@ final class LimboResolver {
     // timeout.
     boolean appendsMayBeInFlight =
         ThreadEventLoop.readMonotonicMs() - startMs <= BookieConnections.APPEND_TIMEOUT_MS;
-    if (unbounded.isEmpty() || (counter.isStale() && appendsMayBeInFlight)) {
+    if (unbounded.isEmpty() || (!disk.isComplete() && appendsMayBeInFlight)) {
       return;
     }
     Map<String, BookieStatus> statuses = Futures.awaitResult(peers.readStatuses());
@@ -57,12 +52,8 @@ final class LimboResolver {
 
   private CompletableFuture<Void> resolveBound(
       LedgerRecord ledger, Map<String, BookieStatus> statuses) {
-    List<BookieStatus> running =
-        ledger.listPeers(self).stream().map(statuses::get).filter(Objects::nonNull).toList();
-    boolean isConclusive =
-        running.size() == LedgerRecord.COPY_COUNT - 1
-            && !running.stream().allMatch(BookieStatus::staleDisk);
-    if (counter.isStale() && !isConclusive) {
+    List<BookieStatus> running = ledger.selectPeers(self, statuses);
+    if (!disk.isConclusive(running)) {
       return FutureUtils.Void();
     }
     return Futures.collectAll(

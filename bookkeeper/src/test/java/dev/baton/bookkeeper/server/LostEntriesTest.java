@@ -8,11 +8,13 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,17 +34,62 @@ class LostEntriesTest extends BookieFaultFixture {
 
   @Test
   void oldDiskCannotShortenASegment() throws Exception {
-    List<SegmentRecord> appended = new ArrayList<>(appendRecords(1));
-    bookies.stopBookie(1);
     Path oldDisk = directory.resolve("old-disk");
-    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), oldDisk.toFile());
-    bookies.startBookie(1);
-    bookies.stopBookie(2);
-    appended.addAll(appendRecords(10));
-    bookies.stopBookie(1);
+    List<SegmentRecord> appended = appendAroundDiskCopy(oldDisk);
     bookies.wipeDisk(1);
     Files.move(oldDisk, bookies.getDisk(1));
     assertFenceWaitsForTheOnlyCopy(appended);
+  }
+
+  @Test
+  void rollbackThatTheCounterMissesCannotShortenASegment() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    List<SegmentRecord> appended = appendAroundDiskCopy(oldDisk);
+    Files.copy(
+        bookies.getDisk(1).resolve("bookie/disk-counter"),
+        oldDisk.resolve("bookie/disk-counter"),
+        StandardCopyOption.REPLACE_EXISTING);
+    Files.deleteIfExists(oldDisk.resolve("bookie/clean-stop"));
+    bookies.wipeDisk(1);
+    Files.move(oldDisk, bookies.getDisk(1));
+
+    assertFenceWaitsForTheOnlyCopy(appended);
+  }
+
+  @Test
+  void twoLostDisksBlockTheFenceUntilAnOperatorAcceptsTheLoss() throws Exception {
+    appendRecords(3);
+    bookies.stopBookie(2);
+    appendRecords(10);
+    for (int index = 0; index < 2; index++) {
+      bookies.stopBookie(index);
+      bookies.wipeDisk(index);
+    }
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertFenceKeepsFailing();
+    assertThat(awaitResult(otherStore.checkHealth()))
+        .anyMatch(check ->
+            check.outcome() == HealthCheck.Outcome.FAILED
+                && check.remedy().contains(DiskTrust.OVERRIDE_FILE));
+
+    for (int index = 0; index < 2; index++) {
+      Files.createFile(bookies.getDisk(index).resolve(DiskTrust.OVERRIDE_FILE));
+    }
+    assertThat(fenceWithRetries()).isLessThanOrEqualTo(3);
+    bookies.waitUntilReady(0);
+    assertThat(bookies.getDisk(0).resolve(DiskTrust.OVERRIDE_FILE)).doesNotExist();
+  }
+
+  @Test
+  void crashedBookieIsPartOfAQuorumOnceItIsReady() throws IOException {
+    appendRecords(5);
+    bookies.crashBookie(1);
+    bookies.startBookie(1);
+    bookies.waitUntilReady(1);
+    bookies.stopBookie(0);
+
+    assertThat(fenceWithRetries()).isEqualTo(5);
   }
 
   @Test
@@ -89,6 +136,31 @@ class LostEntriesTest extends BookieFaultFixture {
         .hasMessageContaining("another log server or cluster than blue-1");
   }
 
+  /**
+   * Copies the disk of bookie 1 after one record, appends ten more without bookie 2, and stops
+   * both.
+   */
+  private List<SegmentRecord> appendAroundDiskCopy(Path oldDisk) throws IOException {
+    List<SegmentRecord> appended = new ArrayList<>(appendRecords(1));
+    bookies.stopBookie(1);
+    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), oldDisk.toFile());
+    bookies.startBookie(1);
+    bookies.stopBookie(2);
+    appended.addAll(appendRecords(10));
+    bookies.stopBookie(1);
+    return appended;
+  }
+
+  private void assertFenceKeepsFailing() throws InterruptedException {
+    for (int waitedMs = 0;
+        waitedMs < BookieConnections.APPEND_TIMEOUT_MS + 2_500;
+        waitedMs += 500) {
+      assertThatThrownBy(() -> awaitResult(otherStore.fenceSegment(id)))
+          .isInstanceOf(UnavailableException.class);
+      Thread.sleep(500);
+    }
+  }
+
   /** Bookie 0 has the records, bookie 1 has lost them, and bookie 2 never had them. */
   private void assertFenceWaitsForTheOnlyCopy(List<SegmentRecord> appended)
       throws InterruptedException {
@@ -98,13 +170,7 @@ class LostEntriesTest extends BookieFaultFixture {
     bookies.startBookie(1);
     bookies.stopBookie(1);
     bookies.startBookie(1);
-    for (int waitedMs = 0;
-        waitedMs < BookieConnections.APPEND_TIMEOUT_MS + 2_500;
-        waitedMs += 500) {
-      assertThatThrownBy(() -> awaitResult(otherStore.fenceSegment(id)))
-          .isInstanceOf(UnavailableException.class);
-      Thread.sleep(500);
-    }
+    assertFenceKeepsFailing();
     assertThat(bookies.listProblems(1)).isNotEmpty();
     bookies.startBookie(0);
     assertThat(fenceWithRetries()).isEqualTo(TestSegments.getEnd(appended));
