@@ -23,7 +23,6 @@
     <dependency>
       <groupId>com.fulcrumgenomics</groupId>
       <artifactId>jlibdeflate</artifactId>
-      <version>0.1.0</version>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

@@ -1,5 +1,6 @@
 package dev.baton.bench.event;
 
+import com.fulcrumgenomics.jlibdeflate.LibdeflateCompressor;
 import dev.baton.verify.history.EventIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,8 +33,21 @@ public final class EventGenerator {
   private final ByteWriter output = new ByteWriter();
   private final ByteArrayOutputStream compressed = new ByteArrayOutputStream();
 
+  /** Its output has the size and the inflation time of zlib's, for half the CPU. */
+  private final LibdeflateCompressor defaultCompressor =
+      new LibdeflateCompressor(LibdeflateCompressor.DEFAULT_LEVEL);
+
   /** {@code eventCount} is from 1 to 8,192. */
-  public record BatchShape(WireFormat format, Signal signal, int eventCount, boolean isGzipped) {}
+  public record BatchShape(
+      WireFormat format, Signal signal, int eventCount, Compression compression) {
+    public BatchShape(WireFormat format, Signal signal, int eventCount, boolean isGzipped) {
+      this(format, signal, eventCount, isGzipped ? Compression.GZIP_DEFAULT : Compression.NONE);
+    }
+
+    public boolean isGzipped() {
+      return compression != Compression.NONE;
+    }
+  }
 
   public EventGenerator(long seed) {
     random = new SplittableRandom(seed);
@@ -76,7 +90,12 @@ public final class EventGenerator {
       encoder.endResource();
     }
     encoder.endBatch();
-    byte[] body = shape.isGzipped() ? compressOutput() : output.toByteArray();
+    byte[] body =
+        switch (shape.compression()) {
+          case NONE -> output.toByteArray();
+          case GZIP_FASTEST -> compressAtFastestLevel();
+          case GZIP_DEFAULT -> defaultCompressor.gzipCompress(output.toByteArray());
+        };
     return new GeneratedBatch(
         id,
         shape.format(),
@@ -100,7 +119,7 @@ public final class EventGenerator {
     };
   }
 
-  private byte[] compressOutput() {
+  private byte[] compressAtFastestLevel() {
     compressed.reset();
     try (OutputStream gzip = new FastGzipOutputStream(compressed)) {
       output.writeTo(gzip);

@@ -1,5 +1,6 @@
 package dev.baton.bench.workload;
 
+import dev.baton.bench.event.Compression;
 import dev.baton.bench.event.EventGenerator.BatchShape;
 import dev.baton.bench.event.ServiceSchema;
 import dev.baton.bench.event.Signal;
@@ -18,7 +19,7 @@ public final class WorkloadModel {
   private static final int MAX_SERVICE_COUNT = 40;
   private static final int UNIFORM_FIELD_COUNT = 45;
   private static final BatchShape UNIFORM_SHAPE =
-      new BatchShape(WireFormat.OTLP_HTTP, Signal.SPANS, 100, true);
+      new BatchShape(WireFormat.OTLP_HTTP, Signal.SPANS, 100, Compression.GZIP_DEFAULT);
   private static final double RESEND_SHARE = 0.005;
 
   /** No environment puts more than this share of the mean partition load on one partition. */
@@ -129,7 +130,7 @@ public final class WorkloadModel {
               Math.round(SMALL_MEDIAN * Math.exp(SMALL_SIGMA * random.nextGaussian())),
               1,
               SMALL_MAX),
-          false);
+          Compression.NONE);
     }
     return new BatchShape(
         format,
@@ -137,7 +138,7 @@ public final class WorkloadModel {
         sizeClass < SMALL_WEIGHT + MEDIUM_WEIGHT
             ? random.nextInt(MEDIUM_MIN, MEDIUM_MAX + 1)
             : LARGE_SIZE,
-        true);
+        Compression.GZIP_FASTEST);
   }
 
   private List<ServiceSchema> createServices(int environmentIndex, RandomGenerator random) {
