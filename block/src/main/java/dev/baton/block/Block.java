@@ -12,12 +12,21 @@ import org.jspecify.annotations.Nullable;
  * when it is asked for. Any read may throw {@link CorruptDataException}. Immutable and thread-safe.
  */
 public final class Block {
-  /** Covers the directory of most batches, which then need one read to open. */
-  private static final int PREFETCH_BYTES = 8 << 10;
+  /** Covers most directories and all of a small block, which then need one read. */
+  private static final int PREFETCH_BYTES = 20 << 10;
+
+  private static final int BORROWED_BUFFER_BYTES = 256 << 10;
+
+  /** Stays in the processor's cache, unlike a new array for each read from a file. */
+  private static final ThreadLocal<byte[]> BORROWED_BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[BORROWED_BUFFER_BYTES + IntegerCodec.PADDING_BYTES]);
 
   private final ByteSource source;
   private final BlockHeader header;
+
+  /** A prefix of the block that has at least the directory, and then at least padding. */
   private final byte[] directory;
+
   private final int length;
   private final Part textPart;
   private final int chunksStart;
@@ -49,7 +58,7 @@ public final class Block {
     directory =
         chunksStart <= prefix.length - IntegerCodec.PADDING_BYTES
             ? prefix
-            : readRange(0, chunksStart);
+            : readRange(0, chunksStart, false);
     verifyChecksum(directory, Integer.BYTES, chunksStart, Bytes.getInt(directory, 0));
 
     ByteReader entries = new ByteReader(directory, BlockHeader.BYTES);
@@ -72,8 +81,8 @@ public final class Block {
    * Opens a block of {@code length} bytes. {@code source} must stay readable while it is in use.
    */
   public static Block open(ByteSource source, int length) {
-    byte[] prefix = new byte[Math.min(length, PREFETCH_BYTES)];
-    source.readBytes(0, prefix, prefix.length);
+    byte[] prefix = new byte[Math.min(length + IntegerCodec.PADDING_BYTES, PREFETCH_BYTES)];
+    source.readBytes(0, prefix, Math.min(length, prefix.length));
     return new Block(source, length, prefix);
   }
 
@@ -156,11 +165,18 @@ public final class Block {
     return new ByteReader(text, offset);
   }
 
-  /** Returns the verified bytes of a chunk, followed by padding. */
-  byte[] readChunk(int offset, int chunkLength, int checksum) {
-    byte[] chunk = readRange(chunksStart + offset, chunkLength);
-    verifyChecksum(chunk, 0, chunkLength, checksum);
-    return chunk;
+  /** Returns a cursor at the verified, stored bytes of {@code chunk}, which padding follows. */
+  ByteReader readChunk(Part chunk, boolean isBorrowed) {
+    int offset = chunksStart + chunk.offset();
+    int storedLength = chunk.storedLength();
+    checkRange(offset, storedLength);
+    ByteReader bytes =
+        offset + storedLength <= directory.length - IntegerCodec.PADDING_BYTES
+            ? readDirectory(offset)
+            : new ByteReader(
+                readRange(offset, storedLength, isBorrowed && directory.length < length), 0);
+    verifyChecksum(bytes.array(), bytes.offset(), bytes.offset() + storedLength, chunk.checksum());
+    return bytes;
   }
 
   private void indexEntries(ByteReader entries) {
@@ -174,13 +190,20 @@ public final class Block {
     }
   }
 
-  private byte[] readRange(int offset, int rangeLength) {
+  private void checkRange(int offset, int rangeLength) {
     if (offset < 0 || rangeLength > length - offset) {
       throw new CorruptDataException(
           "a block of %d bytes refers to %d bytes at offset %d"
               .formatted(length, rangeLength, offset));
     }
-    byte[] bytes = new byte[rangeLength + IntegerCodec.PADDING_BYTES];
+  }
+
+  private byte[] readRange(int offset, int rangeLength, boolean isBorrowed) {
+    checkRange(offset, rangeLength);
+    byte[] bytes =
+        isBorrowed && rangeLength <= BORROWED_BUFFER_BYTES
+            ? BORROWED_BUFFERS.get()
+            : new byte[rangeLength + IntegerCodec.PADDING_BYTES];
     source.readBytes(offset, bytes, rangeLength);
     return bytes;
   }

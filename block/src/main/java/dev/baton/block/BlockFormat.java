@@ -1,5 +1,7 @@
 package dev.baton.block;
 
+import java.util.List;
+
 /** The constants that the encoder and the reader share; see the package description. */
 final class BlockFormat {
   static final byte MAGIC = 'B';
@@ -10,6 +12,8 @@ final class BlockFormat {
   static final int SAMPLE_RATE_COLUMN = 2;
   static final int EXACT_TIME_COLUMN = 3;
   static final int SYSTEM_COLUMN_COUNT = 4;
+  static final List<ValueType> SYSTEM_COLUMN_TYPES =
+      List.of(ValueType.LONG, ValueType.STRING, ValueType.LONG, ValueType.STRING);
 
   static final int TYPE_MASK = 0x07;
   static final int FORM_SHIFT = 3;

@@ -5,44 +5,65 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
-/** A Bloom filter of 16 bits per entry, in which an entry's XXH3 sets five bits of one word. */
+/**
+ * A Bloom filter of 16 bits per entry, in which an entry's XXH3 sets five bits of one word. It is
+ * stored as pages of equal size, so that a lookup reads and verifies only one.
+ */
 final class BloomFilter {
+  /** A smaller dictionary is searched as fast as a filter is read. */
+  static final int MIN_ENTRY_COUNT = 256;
+
   private static final Hasher64 HASHER = Hashing.xxh3_64();
   private static final int ENTRIES_PER_WORD = 4;
-
+  private static final int MAX_ENTRIES_PER_PAGE = 1024;
   private static final byte[] TRACE_ID_NAME = "trace.trace_id".getBytes(UTF_8);
 
   private BloomFilter() {}
 
   /** Returns whether large dictionaries of the field with this UTF-8 name get a filter. */
   static boolean isFilteredField(byte[] name, int offset, int length) {
-    return Arrays.equals(name, offset, offset + length, TRACE_ID_NAME, 0, TRACE_ID_NAME.length);
+    return length == TRACE_ID_NAME.length && Bytes.isEqual(name, offset, TRACE_ID_NAME, 0, length);
   }
 
-  static void writeFilter(SliceTable entries, ByteWriter output) {
-    int length = Math.ceilDiv(entries.size(), ENTRIES_PER_WORD) * Long.BYTES;
-    byte[] filter = output.reserveBytes(length);
-    int start = output.size();
-    Arrays.fill(filter, start, start + length, (byte) 0);
-    for (int i = 0; i < entries.size(); i++) {
-      long hash =
-          HASHER.hashBytesToLong(entries.bytes(), entries.getOffset(i), entries.getLength(i));
-      int word = start + selectWordOffset(hash, length);
-      Bytes.setLong(filter, word, Bytes.getLong(filter, word) | selectBits(hash));
+  static int countPages(int entryCount) {
+    return Math.ceilDiv(entryCount, MAX_ENTRIES_PER_PAGE);
+  }
+
+  /** Writes all pages to the empty {@code output}; {@code entries} must have no frames. */
+  static void writeFilter(DictionaryEntries entries, ByteWriter output) {
+    IntegerList lengths = entries.lengths;
+    int wordCount = countPages(lengths.size) * countPageWords(lengths.size);
+    byte[] filter = output.reserveBytes(wordCount * Long.BYTES);
+    output.setSize(wordCount * Long.BYTES);
+    Arrays.fill(filter, 0, output.size(), (byte) 0);
+    int offset = 0;
+    for (int run = 0, index = 0; index < lengths.size; run++) {
+      int length = (int) lengths.values[run];
+      for (int end = index + lengths.getRunLength(run); index < end; index++, offset += length) {
+        long hash = HASHER.hashBytesToLong(entries.bytes, offset, length);
+        int wordOffset = selectWord(hash, wordCount) * Long.BYTES;
+        Bytes.setLong(filter, wordOffset, Bytes.getLong(filter, wordOffset) | selectBits(hash));
+      }
     }
-    output.setSize(start + length);
   }
 
-  static boolean mightContain(ByteReader filter, int filterLength, byte[] entry) {
+  static boolean mightContain(int entryCount, IntFunction<ByteReader> readPage, byte[] entry) {
     long hash = HASHER.hashBytesToLong(entry);
-    long word =
-        Bytes.getLong(filter.array(), filter.offset() + selectWordOffset(hash, filterLength));
-    return (~word & selectBits(hash)) == 0;
+    int pageWordCount = countPageWords(entryCount);
+    int word = selectWord(hash, countPages(entryCount) * pageWordCount);
+    ByteReader page = readPage.apply(word / pageWordCount);
+    page.skipBytes(word % pageWordCount * Long.BYTES);
+    return (~page.readLong() & selectBits(hash)) == 0;
   }
 
-  private static int selectWordOffset(long hash, int filterLength) {
-    return (int) (((hash >>> 32) * (filterLength / Long.BYTES)) >>> 32) * Long.BYTES;
+  private static int countPageWords(int entryCount) {
+    return Math.ceilDiv(entryCount, countPages(entryCount) * ENTRIES_PER_WORD);
+  }
+
+  private static int selectWord(long hash, int wordCount) {
+    return (int) (((hash >>> 32) * wordCount) >>> 32);
   }
 
   private static long selectBits(long hash) {

@@ -2,8 +2,6 @@ package dev.baton.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
-
 /**
  * The values of one field and one type in a block. Arrays are indexed by value, in row order: in a
  * dense column the index is the row, and otherwise {@link #readRows} gives it. Each read decodes
@@ -11,7 +9,7 @@ import java.util.Arrays;
  * #valueCount()} elements. Thread-safe.
  */
 public final class Column {
-  final byte[] directory;
+  final byte[] nameBytes;
   final int nameOffset;
   final int nameLength;
 
@@ -25,12 +23,15 @@ public final class Column {
   private long max;
   private int entryCount;
   private Part entryLengths = Part.EMPTY;
-  private Part bloomFilter = Part.EMPTY;
+
+  /** Where the directory lists the pages of the Bloom filter, or 0. */
+  private int bloomFilterOffset;
+
   private Part entries = Part.EMPTY;
 
   Column(Block block, ByteReader entry) {
     this.block = block;
-    directory = entry.array();
+    nameBytes = entry.array();
     flags = entry.readByte();
     nameLength = entry.readCount();
     nameOffset = entry.offset();
@@ -68,13 +69,14 @@ public final class Column {
       entryLengths = Part.readFrom(body);
     }
     if ((flags & BlockFormat.FLAG_BLOOM_FILTER) != 0) {
-      bloomFilter = Part.readFrom(body);
+      bloomFilterOffset = body.offset();
+      skipParts(body, BloomFilter.countPages(entryCount));
     }
     entries = Part.readFrom(body);
   }
 
   public String name() {
-    return new String(directory, nameOffset, nameLength, UTF_8);
+    return new String(nameBytes, nameOffset, nameLength, UTF_8);
   }
 
   public ValueType type() {
@@ -117,11 +119,10 @@ public final class Column {
 
   /** Returns false only if no value of a string column equals {@code utf8}. Reads no dictionary. */
   public boolean mightContain(byte[] utf8) {
-    byte[] stored = getForm().convertToStored(utf8);
+    byte[] stored = form().convertToStored(utf8);
     return stored != null
-        && (bloomFilter.length() == 0
-            || BloomFilter.mightContain(
-                bloomFilter.loadBytes(block), bloomFilter.length(), stored));
+        && (bloomFilterOffset == 0
+            || BloomFilter.mightContain(entryCount, this::readFilterPage, stored));
   }
 
   /** Returns the row of each value, in ascending order. */
@@ -133,15 +134,28 @@ public final class Column {
 
   public void readRows(int[] target) {
     if (rowGaps.length() == 0) {
-      fillWithIndexes(target);
+      new IntegerReader.Indexes(valueCount).readInts(target);
       return;
     }
-    IntegerCodec.decodeInts(rowGaps.loadBytes(block), target, valueCount);
+    IntegerCodec.openReader(rowGaps.borrowBytes(block), valueCount).readInts(target);
     int row = -1;
     for (int i = 0; i < valueCount; i++) {
       row += target[i];
       target[i] = row;
     }
+  }
+
+  /**
+   * Opens the stored integers: values of a long or boolean column, and codes of a string or JSON
+   * column.
+   */
+  public IntegerReader openValues() {
+    if (isConstant()) {
+      return new IntegerReader.Runs(min, valueCount);
+    }
+    return values.length() == 0
+        ? new IntegerReader.Indexes(valueCount)
+        : IntegerCodec.openReader(values.borrowBytes(block), valueCount);
   }
 
   /** Returns the values of a long or boolean column. */
@@ -152,7 +166,7 @@ public final class Column {
   }
 
   public void readLongs(long[] target) {
-    readIntegers(target, 0);
+    openValues().readLongs(0, target, 0);
   }
 
   /** Returns the values of a double column. */
@@ -174,28 +188,14 @@ public final class Column {
   }
 
   public void readCodes(int[] target) {
-    if (isConstant()) {
-      Arrays.fill(target, 0, valueCount, 0);
-    } else if (values.length() == 0) {
-      fillWithIndexes(target);
-    } else {
-      IntegerCodec.decodeInts(values.loadBytes(block), target, valueCount);
-    }
+    openValues().readInts(target);
   }
 
   /**
    * Sets {@code target[i]} to the long at {@code indexes[i]}, for {@code count} ascending indexes.
    */
   public void gatherLongs(int[] indexes, int count, long[] target) {
-    if (isConstant()) {
-      Arrays.fill(target, 0, count, min);
-    } else if (values.length() == 0) {
-      for (int i = 0; i < count; i++) {
-        target[i] = indexes[i];
-      }
-    } else {
-      IntegerCodec.gatherLongs(values.loadBytes(block), indexes, count, target);
-    }
+    openValues().gatherLongs(indexes, count, target);
   }
 
   /** Like {@link #gatherLongs}, for a double column. */
@@ -222,60 +222,64 @@ public final class Column {
   public StringDictionary readDictionary() {
     ByteReader bytes = entries.loadBytes(block);
     int[] offsets = new int[entryCount + 1];
-    if (entryCount > 1) {
-      IntegerCodec.decodeInts(entryLengths.loadBytes(block), offsets, entryCount);
-    } else {
-      offsets[0] = entries.length();
-    }
+    openEntryLengths().readInts(offsets);
     int offset = bytes.offset();
     for (int code = 0; code <= entryCount; code++) {
       int length = offsets[code];
       offsets[code] = offset;
       offset += length;
     }
-    return new StringDictionary(getForm(), bytes.array(), offsets);
+    return new StringDictionary(form(), bytes.array(), offsets);
   }
 
-  /** Returns whether the dictionary's entries have zstd frames of their own. */
-  boolean hasCompressedEntries() {
-    return entries.kind() == BlockFormat.PART_COMPRESSED_CHUNK && !isConstant();
+  IntegerReader openEntryLengths() {
+    return entryCount > 1
+        ? IntegerCodec.openReader(entryLengths.borrowBytes(block), entryCount)
+        : new IntegerReader.Runs(entries.length(), entryCount);
   }
 
-  /** Copies those frames to {@code target}, and returns the index of the first entry there. */
-  int copyCompressedEntries(CompressedEntries target) {
-    int[] lengths = new int[entryCount];
-    IntegerCodec.decodeInts(entryLengths.loadBytes(block), lengths, entryCount);
-    return target.appendFrame(
-        block.readChunk(entries.offset(), entries.storedLength(), entries.checksum()),
-        entries.storedLength(),
-        lengths);
+  Part entries() {
+    return entries;
   }
 
-  /** Decodes a numeric column from index {@code start}, as {@link ColumnBuilder} represents it. */
-  void readRawValues(long[] target, int start) {
-    readIntegers(target, start);
-    if (type() == ValueType.DOUBLE) {
-      for (int i = start; i < start + valueCount; i++) {
-        target[i] = Double.doubleToRawLongBits(DoubleCodec.decodeValue(target[i], scale));
-      }
-    }
+  /** Returns the scale of a double column, as {@link DoubleCodec} defines it. */
+  int scale() {
+    return scale;
   }
 
-  private void readIntegers(long[] target, int start) {
-    if (min == max) {
-      Arrays.fill(target, start, start + valueCount, min);
-    } else {
-      IntegerCodec.decodeLongs(values.loadBytes(block), target, start, valueCount);
-    }
+  /**
+   * Returns whether the entries have zstd frames of their own, and no Bloom filter needs their
+   * text.
+   */
+  boolean hasCopyableFrames() {
+    return entries.kind() == BlockFormat.PART_COMPRESSED_CHUNK
+        && !BloomFilter.isFilteredField(nameBytes, nameOffset, nameLength);
   }
 
-  private TextForm getForm() {
+  void copyFrames(ByteWriter target) {
+    ByteReader frames = block.readChunk(entries, true);
+    target.writeBytes(frames.array(), frames.offset(), entries.storedLength());
+  }
+
+  /** Appends the uncompressed entries, in their stored form. */
+  void copyEntries(ByteWriter target) {
+    ByteReader bytes = entries.borrowBytes(block);
+    target.writeBytes(bytes.array(), bytes.offset(), entries.length());
+  }
+
+  TextForm form() {
     return TextForm.fromCode((flags >>> BlockFormat.FORM_SHIFT) & BlockFormat.FORM_MASK);
   }
 
-  private void fillWithIndexes(int[] target) {
-    for (int i = 0; i < valueCount; i++) {
-      target[i] = i;
+  private ByteReader readFilterPage(int page) {
+    ByteReader pages = block.readDirectory(bloomFilterOffset);
+    skipParts(pages, page);
+    return Part.readFrom(pages).borrowBytes(block);
+  }
+
+  private static void skipParts(ByteReader body, int count) {
+    for (int i = 0; i < count; i++) {
+      Part.readFrom(body);
     }
   }
 }

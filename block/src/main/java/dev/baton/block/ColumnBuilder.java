@@ -11,13 +11,7 @@ final class ColumnBuilder {
   /** The approximate heap size of an empty column with its field and dictionary. */
   static final int OVERHEAD_BYTES = 500;
 
-  /** The index in its {@link ColumnSet}. */
-  final int columnIndex;
-
   final DictionaryBuilder dictionary = new DictionaryBuilder();
-
-  /** Entries whose codes follow those of {@link #dictionary}. */
-  final CompressedEntries copiedEntries = new CompressedEntries();
 
   ValueType type = ValueType.LONG;
   int nameIndex;
@@ -34,10 +28,6 @@ final class ColumnBuilder {
   /** The length of the prefix in which a value's index is its row. */
   private int denseCount;
 
-  ColumnBuilder(int columnIndex) {
-    this.columnIndex = columnIndex;
-  }
-
   void resetColumn(ValueType type, int nameIndex) {
     this.type = type;
     this.nameIndex = nameIndex;
@@ -45,7 +35,6 @@ final class ColumnBuilder {
     valueCount = 0;
     denseCount = 0;
     dictionary.entries().clear();
-    copiedEntries.clear();
   }
 
   int getRow(int index) {
@@ -77,7 +66,7 @@ final class ColumnBuilder {
   }
 
   /** Returns {@link #values} with space for {@code count} more, which a commit method then adds. */
-  long[] reserveValues(int count) {
+  private long[] reserveValues(int count) {
     if (values.length - valueCount < count) {
       values =
           Arrays.copyOf(
@@ -86,7 +75,7 @@ final class ColumnBuilder {
     return values;
   }
 
-  void commitConsecutiveRows(int firstRow, int count) {
+  private void commitConsecutiveRows(int firstRow, int count) {
     if (firstRow == valueCount) {
       denseCount += count;
     } else {
@@ -98,28 +87,18 @@ final class ColumnBuilder {
     valueCount += count;
   }
 
-  void commitRows(int baseRow, int[] relativeRows, int count) {
-    int[] target = reserveRows();
-    for (int i = 0; i < count; i++) {
-      target[valueCount + i] = baseRow + relativeRows[i];
-    }
-    valueCount += count;
-  }
-
   long estimateDecodedBytes() {
     return OVERHEAD_BYTES
         + (long) Long.BYTES * valueCount
         + (long) Integer.BYTES * (valueCount - denseCount)
-        + dictionary.entries().byteCount()
-        + copiedEntries.textLength();
+        + dictionary.entries().byteCount();
   }
 
   long getCapacityBytes() {
     return OVERHEAD_BYTES
         + (long) Long.BYTES * values.length
         + (long) Integer.BYTES * rows.length
-        + dictionary.entries().getCapacityBytes()
-        + copiedEntries.getCapacityBytes();
+        + dictionary.entries().getCapacityBytes();
   }
 
   private int[] reserveRows() {

@@ -109,10 +109,9 @@ final class ColumnSet {
   }
 
   private void addSystemColumns() {
-    addColumn(ValueType.LONG, -1);
-    addColumn(ValueType.STRING, -1);
-    addColumn(ValueType.LONG, -1);
-    addColumn(ValueType.STRING, -1);
+    for (ValueType type : BlockFormat.SYSTEM_COLUMN_TYPES) {
+      addColumn(type, -1);
+    }
   }
 
   private ColumnBuilder addColumn(ValueType type, int nameIndex) {
@@ -120,7 +119,7 @@ final class ColumnSet {
       pool = Arrays.copyOf(pool, columnCount * 2);
     }
     if (pool[columnCount] == null) {
-      pool[columnCount] = new ColumnBuilder(columnCount);
+      pool[columnCount] = new ColumnBuilder();
     }
     ColumnBuilder column = pool[columnCount++];
     column.resetColumn(type, nameIndex);

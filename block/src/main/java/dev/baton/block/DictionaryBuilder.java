@@ -44,22 +44,6 @@ final class DictionaryBuilder {
     return internText(text, 0, text.length);
   }
 
-  /**
-   * Adds all entries of {@code source}, and returns the code of its first. The dictionary may then
-   * have duplicates until {@link SliceTable#removeDuplicates}.
-   */
-  int appendEntries(StringDictionary source) {
-    int firstCode = entries.size();
-    if (firstCode == 0) {
-      form = source.form();
-    } else if (form != source.form()) {
-      convertToPlain();
-      source.unpackEntries();
-    }
-    source.copyEntries(entries);
-    return firstCode;
-  }
-
   private void convertToPlain() {
     if (form != TextForm.PLAIN && entries.size() > 0) {
       StringDictionary converted =

@@ -1,7 +1,5 @@
 package dev.baton.block;
 
-import java.util.Arrays;
-
 /**
  * Encodes a list of integers, whose length the reader knows, in one of two ways:
  *
@@ -36,20 +34,50 @@ final class IntegerCodec {
     return max;
   }
 
-  /** Appends the first {@code count} values, of which there must be at least one. */
-  void encodeValues(long[] values, int count, ByteWriter output) {
-    int runCount = countRuns(values, count, count / MIN_MEAN_RUN_LENGTH);
-    if (runCount == 1) {
-      packValues(values, 1, output);
-    } else if (runCount > count / MIN_MEAN_RUN_LENGTH) {
-      packValues(values, count, output);
-    } else {
-      collectRuns(values, count, runCount);
-      output.writeByte(RUNS);
-      output.writeVarint(runCount);
-      packValues(runLengths, runCount, output);
-      packValues(runValues, runCount, output);
+  /**
+   * Returns whether {@code count} values in {@code runCount} runs are stored without expanding the
+   * runs.
+   */
+  static boolean isRunEncoded(int runCount, int count) {
+    return runCount == 1 || runCount <= count / MIN_MEAN_RUN_LENGTH;
+  }
+
+  /** Opens the list of {@code count} values at {@code input}, and moves {@code input} past it. */
+  static IntegerReader openReader(ByteReader input, int count) {
+    int width = input.readByte();
+    if (width == RUNS) {
+      return new IntegerReader.Runs(input, count);
     }
+    long base = input.readSignedVarint();
+    if (width == 0) {
+      return new IntegerReader.Runs(base, count);
+    }
+    IntegerReader reader = new PackedIntegers(input, width, base, count);
+    input.skipBytes(computePackedLength(count, width));
+    return reader;
+  }
+
+  /** Appends {@code list}, which must not be empty. */
+  void encodeValues(IntegerList list, ByteWriter output) {
+    long[] values = list.values;
+    int count = list.size;
+    int runCount =
+        list.runLengths != null
+            ? list.runCount
+            : countRuns(values, count, count / MIN_MEAN_RUN_LENGTH);
+    if (isRunEncoded(runCount, count)) {
+      if (runCount > 1) {
+        if (list.runLengths == null) {
+          collectRuns(values, count, runCount);
+          values = runValues;
+        }
+        output.writeByte(RUNS);
+        output.writeVarint(runCount);
+        packValues(list.runLengths == null ? runLengths : list.runLengths, runCount, output);
+      }
+      count = runCount;
+    }
+    packValues(values, count, output);
   }
 
   /** Returns the number of runs, or any number above both {@code limit} and 1 if there are more. */
@@ -119,95 +147,6 @@ final class IntegerCodec {
       pendingCount &= 7;
     }
     output.setSize(output.size() + length);
-  }
-
-  /** Decodes {@code count} values into {@code target}, from index {@code start}. */
-  static void decodeLongs(ByteReader input, long[] target, int start, int count) {
-    int width = input.readByte();
-    if (width == RUNS) {
-      decodeRuns(input, (from, to, value) -> Arrays.fill(target, start + from, start + to, value));
-      return;
-    }
-    long base = input.readSignedVarint();
-    if (width == 0) {
-      Arrays.fill(target, start, start + count, base);
-      return;
-    }
-    byte[] bytes = input.array();
-    long mask = -1L >>> (Long.SIZE - width);
-    long bit = input.offset() * 8L;
-    for (int i = start; i < start + count; i++, bit += width) {
-      target[i] = base + (loadBits(bytes, bit) & mask);
-    }
-    input.skipBytes(computePackedLength(count, width));
-  }
-
-  /** Decodes {@code count} values that each fit an int. */
-  static void decodeInts(ByteReader input, int[] target, int count) {
-    int width = input.readByte();
-    if (width == RUNS) {
-      decodeRuns(input, (from, to, value) -> Arrays.fill(target, from, to, (int) value));
-      return;
-    }
-    int base = (int) input.readSignedVarint();
-    if (width == 0) {
-      Arrays.fill(target, 0, count, base);
-      return;
-    }
-    byte[] bytes = input.array();
-    int mask = -1 >>> (Integer.SIZE - width);
-    long bit = input.offset() * 8L;
-    for (int i = 0; i < count; i++, bit += width) {
-      target[i] = base + ((int) loadBits(bytes, bit) & mask);
-    }
-  }
-
-  /** Decodes only the values at the first {@code count} of {@code indexes}, which ascend. */
-  static void gatherLongs(ByteReader input, int[] indexes, int count, long[] target) {
-    int width = input.readByte();
-    if (width == RUNS) {
-      decodeRuns(
-          input,
-          new RunConsumer() {
-            private int next;
-
-            @Override
-            public void acceptRun(int from, int to, long value) {
-              while (next < count && indexes[next] < to) {
-                target[next++] = value;
-              }
-            }
-          });
-      return;
-    }
-    long base = input.readSignedVarint();
-    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
-    long firstBit = input.offset() * 8L;
-    for (int i = 0; i < count; i++) {
-      target[i] = base + (loadBits(input.array(), firstBit + (long) indexes[i] * width) & mask);
-    }
-  }
-
-  private interface RunConsumer {
-    void acceptRun(int from, int to, long value);
-  }
-
-  private static void decodeRuns(ByteReader input, RunConsumer consumer) {
-    int runCount = input.readCount();
-    long[] lengths = new long[runCount];
-    long[] values = new long[runCount];
-    decodeLongs(input, lengths, 0, runCount);
-    decodeLongs(input, values, 0, runCount);
-    int from = 0;
-    for (int run = 0; run < runCount; run++) {
-      int to = from + (int) lengths[run];
-      consumer.acceptRun(from, to, values[run]);
-      from = to;
-    }
-  }
-
-  private static long loadBits(byte[] bytes, long bit) {
-    return Bytes.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7);
   }
 
   private static int computePackedLength(int count, int width) {

@@ -26,18 +26,25 @@ record Part(int kind, int offset, int storedLength, int length, int checksum) {
         checksum);
   }
 
-  /** Returns a cursor at the start of the uncompressed bytes. */
+  /** Returns a cursor at the uncompressed bytes, which stay valid. */
   ByteReader loadBytes(Block block) {
+    return kind == BlockFormat.PART_CHUNK ? block.readChunk(this, false) : borrowBytes(block);
+  }
+
+  /**
+   * Like {@link #loadBytes}, but the bytes are valid only until the thread reads from any block
+   * again.
+   */
+  ByteReader borrowBytes(Block block) {
     return switch (kind) {
       case BlockFormat.PART_INLINE -> block.readDirectory(offset);
       case BlockFormat.PART_SHARED_TEXT -> block.readSharedText(offset);
-      case BlockFormat.PART_CHUNK ->
-          new ByteReader(block.readChunk(offset, storedLength, checksum), 0);
-      default ->
-          new ByteReader(
-              Compression.decompressBytes(
-                  block.readChunk(offset, storedLength, checksum), 0, storedLength, length),
-              0);
+      case BlockFormat.PART_CHUNK -> block.readChunk(this, true);
+      default -> {
+        ByteReader frames = block.readChunk(this, true);
+        yield new ByteReader(
+            Compression.decompressBytes(frames.array(), frames.offset(), storedLength, length), 0);
+      }
     };
   }
 }

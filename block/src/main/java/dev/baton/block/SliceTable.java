@@ -119,32 +119,6 @@ final class SliceTable {
     slotCount = 0;
   }
 
-  /** Returns the number of slots that {@link #removeDuplicates} needs. */
-  int computeSlotCount() {
-    return Integer.highestOneBit(size * SLOTS_PER_ENTRY) * 2;
-  }
-
-  /** Keeps the first of each group of equal entries, and returns the new index of each old one. */
-  int[] removeDuplicates(int[] scratchSlots) {
-    int scratchSlotCount = computeSlotCount();
-    Arrays.fill(scratchSlots, 0, scratchSlotCount, 0);
-    computeHashes();
-    int[] newIndexes = new int[size];
-    size = 0;
-    slotCount = 0;
-    for (int index = 0, offset = 0; index < newIndexes.length; index++) {
-      int length = offsets[index + 1] - offset;
-      int slot = findSlot(scratchSlots, scratchSlotCount, hashes[index], bytes, offset, length);
-      if (scratchSlots[slot] == 0) {
-        scratchSlots[slot] =
-            1 + (size == index ? size++ : appendEntry(bytes, offset, length, hashes[index]));
-      }
-      newIndexes[index] = scratchSlots[slot] - 1;
-      offset += length;
-    }
-    return newIndexes;
-  }
-
   /** Returns the slot that has the slice, or else the empty slot where it belongs. */
   private int findSlot(
       int[] table, int tableSize, int hash, byte[] source, int offset, int length) {
@@ -169,7 +143,7 @@ final class SliceTable {
     // A table that was large for the previous block starts large, which saves rehashing.
     slotCount =
         Math.max(
-            computeSlotCount(),
+            Integer.highestOneBit(size * SLOTS_PER_ENTRY) * 2,
             Math.clamp(slots.length, 8, Math.max(MAX_INITIAL_SLOT_COUNT, slotCount * 8)));
     if (slots.length < slotCount) {
       slots = new int[slotCount];

@@ -65,6 +65,11 @@ public final class StringDictionary {
     target.appendSlices(bytes, offsets, size());
   }
 
+  /** Returns the index in {@code target} of an entry in its present form. */
+  int internEntry(int code, SliceTable target) {
+    return target.internBytes(bytes, offsets[code], getStoredLength(code));
+  }
+
   private int getStoredLength(int code) {
     return offsets[code + 1] - offsets[code];
   }

@@ -12,7 +12,7 @@
  * text      = medium-sized dictionaries      one zstd frame, unless both lengths are equal
  * body      = [valueCount part(row gaps)]    if sparse; a count of 0 ends the body
  *             ([scale:1] min [max-min part(values)]
- *             | [entryCount part(codes) part(entry lengths)] [part(Bloom filter)] part(entries))
+ *             | [entryCount part(codes) part(entry lengths)] part(filter page)* part(entries))
  * part      = (length*4 + 0) bytes
  *           | (length*4 + 1) chunkOffset crc32c:4
  *           | (length*4 + 2) chunkOffset crc32c:4 uncompressedLength      zstd frames
@@ -22,7 +22,8 @@
  * <p>Numbers without a size are varints. The header's checksum covers the rest of the header and
  * the directory. Large parts are chunks with their own checksums, so a reader fetches and verifies
  * only the columns that it uses. The first four columns have no name: time, dataset, sample rate,
- * and the exact text of times outside the 64-bit range. {@code IntegerCodec}, {@code DoubleCodec}
- * and {@code TextForm} describe the encodings of values.
+ * and the exact text of times outside the 64-bit range. Empty codes mean that each value's code is
+ * its index. {@code IntegerCodec}, {@code DoubleCodec}, {@code BloomFilter} and {@code TextForm}
+ * describe the encodings of values.
  */
 package dev.baton.block;

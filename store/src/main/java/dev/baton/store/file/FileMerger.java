@@ -22,9 +22,6 @@ public final class FileMerger {
   private static final int GROUP_ROW_COUNT = 16_384;
   private static final int GROUP_DECODED_BYTES = 12 << 20;
 
-  /** Measuring the merger visits all its columns, so it is done only after this much input. */
-  private static final int MEASURE_INTERVAL_BYTES = 1 << 20;
-
   private final BlockMerger merger = new BlockMerger();
 
   /**
@@ -62,8 +59,10 @@ public final class FileMerger {
       return 1;
     }
     List<BatchAddresses> addresses = new ArrayList<>();
+    byte[] group;
     try {
       fillMerger(blocks, addresses);
+      group = merger.build();
     } catch (CorruptDataException e) {
       if (addresses.isEmpty()) {
         throw e;
@@ -73,27 +72,21 @@ public final class FileMerger {
       writer.copyBlocks(blocks.subList(0, addresses.size()));
       return addresses.size();
     }
-    byte[] group = merger.build();
+
     writer.writeBlock(group, BlockHeader.parse(group), BatchAddresses.concatenate(addresses));
     return addresses.size();
   }
 
   private void fillMerger(List<EncodedBlock> blocks, List<BatchAddresses> addresses) {
     merger.reset();
-    long unmeasuredBytes = 0;
     for (EncodedBlock block : blocks) {
-      if (isLarge(block) || merger.rowCount() >= GROUP_ROW_COUNT) {
+      if (isLarge(block)
+          || merger.rowCount() >= GROUP_ROW_COUNT
+          || merger.estimateDecodedBytes() >= GROUP_DECODED_BYTES) {
         return;
       }
       addresses.add(block.readBatchAddresses());
       merger.addBlock(Block.open(block.readEncoded()));
-      unmeasuredBytes += block.header().decodedBytes();
-      if (unmeasuredBytes >= MEASURE_INTERVAL_BYTES) {
-        if (merger.estimateDecodedBytes() >= GROUP_DECODED_BYTES) {
-          return;
-        }
-        unmeasuredBytes = 0;
-      }
     }
   }
 

@@ -1,0 +1,210 @@
+package dev.baton.block;
+
+/**
+ * Serializes columns, the system columns first, in the format of the package description. A column
+ * is {@link #beginColumn}, {@link #writeRows} if it is sparse, {@link #writeNumbers} or {@link
+ * #writeStrings} if it has values, and {@link #endColumn}. Reusable.
+ */
+final class BlockWriter {
+  /**
+   * Smaller binary parts are read with the directory, which is cheaper than a read of their own.
+   */
+  private static final int MIN_BINARY_CHUNK_BYTES = 768;
+
+  /**
+   * The same limit for a block of many columns, whose directory would otherwise be slow to read.
+   */
+  private static final int MIN_WIDE_CHUNK_BYTES = 64;
+
+  private static final int WIDE_COLUMN_COUNT = 80;
+
+  /** Less text does not repay the fixed cost of a zstd frame, so smaller dictionaries share one. */
+  private static final int MIN_FRAME_BYTES = 2048;
+
+  /** Most filters and breakdowns use smaller dictionaries, which stay uncompressed. */
+  private static final int MIN_COMPRESSED_BYTES = 256;
+
+  /** So does a dictionary of less than one byte for this many rows. */
+  private static final int MAX_ROWS_PER_COMPRESSED_BYTE = 2;
+
+  private final IntegerCodec integers = new IntegerCodec();
+  private final ByteWriter directory = new ByteWriter();
+  private final ByteWriter text = new ByteWriter();
+  private final ByteWriter chunks = new ByteWriter();
+  private final ByteWriter body = new ByteWriter();
+  private final ByteWriter part = new ByteWriter();
+  private int rowCount;
+  private int minChunkBytes;
+  private int minCompressedBytes;
+  private long minTimeNs;
+  private long maxTimeNs;
+  private int columnIndex;
+  private int flags;
+  private int flagsOffset;
+  private boolean isFilteredField;
+
+  void beginBlock(int rowCount, int columnCount) {
+    this.rowCount = rowCount;
+    minChunkBytes = columnCount < WIDE_COLUMN_COUNT ? MIN_BINARY_CHUNK_BYTES : MIN_WIDE_CHUNK_BYTES;
+    minCompressedBytes = Math.max(MIN_COMPRESSED_BYTES, rowCount / MAX_ROWS_PER_COMPRESSED_BYTE);
+    minTimeNs = 0;
+    maxTimeNs = 0;
+    columnIndex = 0;
+    text.setSize(0);
+    chunks.setSize(0);
+    directory.setSize(BlockHeader.BYTES);
+    directory.writeVarint(columnCount);
+  }
+
+  void beginColumn(ValueType type, byte[] name, int nameOffset, int nameLength) {
+    flags = type.code;
+    flagsOffset = directory.size();
+    isFilteredField = BloomFilter.isFilteredField(name, nameOffset, nameLength);
+    directory.writeByte(0);
+    directory.writeVarint(nameLength);
+    directory.writeBytes(name, nameOffset, nameLength);
+    body.setSize(0);
+  }
+
+  /** Writes each value's distance from the row of the previous one, or from row -1. */
+  void writeRows(IntegerList gaps) {
+    flags |= BlockFormat.FLAG_SPARSE;
+    body.writeVarint(gaps.size);
+    if (gaps.size > 0) {
+      writeIntegers(gaps);
+    }
+  }
+
+  /** Writes the integers that {@link DoubleCodec} made with {@code scale}. */
+  void writeDoubles(IntegerList values, int scale) {
+    body.writeByte(scale);
+    writeNumbers(values);
+  }
+
+  void writeNumbers(IntegerList values) {
+    part.setSize(0);
+    integers.encodeValues(values, part);
+    if (columnIndex == BlockFormat.TIME_COLUMN) {
+      minTimeNs = integers.min();
+      maxTimeNs = integers.max();
+    }
+    body.writeSignedVarint(integers.min());
+    if (integers.min() == integers.max()) {
+      flags |= BlockFormat.FLAG_CONSTANT;
+    } else {
+      body.writeVarint(integers.max() - integers.min());
+      writeBinaryPart(part.array(), 0, part.size());
+    }
+  }
+
+  void writeStrings(IntegerList codes, DictionaryEntries entries) {
+    int entryCount = entries.lengths.size;
+    flags |= entries.form.code << BlockFormat.FORM_SHIFT;
+    if (entryCount == 1) {
+      flags |= BlockFormat.FLAG_CONSTANT;
+    } else {
+      body.writeVarint(entryCount);
+      if (codes.isIdentity()) {
+        writePartTag(0, BlockFormat.PART_INLINE);
+      } else {
+        writeIntegers(codes);
+      }
+      writeIntegers(entries.lengths);
+    }
+    if (isFilteredField && entryCount >= BloomFilter.MIN_ENTRY_COUNT) {
+      writeBloomFilter(entries);
+    }
+    writeEntries(entries);
+  }
+
+  void endColumn() {
+    directory.writeVarint(body.size());
+    directory.writeBytes(body.array(), 0, body.size());
+    directory.array()[flagsOffset] = (byte) flags;
+    columnIndex++;
+  }
+
+  byte[] finishBlock(long decodedBytes) {
+    int textStart = chunks.size();
+    if (text.size() < MIN_FRAME_BYTES
+        || Compression.compressBytes(text.array(), text.size(), chunks) >= text.size()) {
+      chunks.setSize(textStart);
+      chunks.writeBytes(text.array(), 0, text.size());
+    }
+    int chunksStart = directory.size();
+    directory.setSize(0);
+    new BlockHeader(rowCount, minTimeNs, maxTimeNs, Math.toIntExact(decodedBytes))
+        .writeTo(directory);
+    directory.writeInt(chunksStart - BlockHeader.BYTES);
+    directory.writeInt(chunks.size() - textStart);
+    directory.writeInt(text.size());
+    directory.writeInt(Bytes.computeChecksum(chunks.array(), textStart, chunks.size() - textStart));
+
+    byte[] block = new byte[chunksStart + chunks.size()];
+    System.arraycopy(directory.array(), 0, block, 0, chunksStart);
+    System.arraycopy(chunks.array(), 0, block, chunksStart, chunks.size());
+    Bytes.setInt(
+        block, 0, Bytes.computeChecksum(block, Integer.BYTES, chunksStart - Integer.BYTES));
+    return block;
+  }
+
+  private void writeBloomFilter(DictionaryEntries entries) {
+    flags |= BlockFormat.FLAG_BLOOM_FILTER;
+    part.setSize(0);
+    BloomFilter.writeFilter(entries, part);
+    int pageBytes = part.size() / BloomFilter.countPages(entries.lengths.size);
+    for (int offset = 0; offset < part.size(); offset += pageBytes) {
+      writeBinaryPart(part.array(), offset, pageBytes);
+    }
+  }
+
+  private void writeIntegers(IntegerList values) {
+    part.setSize(0);
+    integers.encodeValues(values, part);
+    writeBinaryPart(part.array(), 0, part.size());
+  }
+
+  private void writeBinaryPart(byte[] bytes, int offset, int length) {
+    if (length < minChunkBytes) {
+      writePartTag(length, BlockFormat.PART_INLINE);
+      body.writeBytes(bytes, offset, length);
+    } else {
+      chunks.writeBytes(bytes, offset, length);
+      writeChunkReference(length, BlockFormat.PART_CHUNK);
+    }
+  }
+
+  private void writeEntries(DictionaryEntries entries) {
+    int length = entries.byteCount;
+    ByteWriter frames = entries.frames;
+    if (frames == null && (entries.form != TextForm.PLAIN || length < minCompressedBytes)) {
+      writeBinaryPart(entries.bytes, 0, length);
+    } else if (frames == null && length < MIN_FRAME_BYTES) {
+      writePartTag(length, BlockFormat.PART_SHARED_TEXT);
+      body.writeVarint(text.size());
+      text.writeBytes(entries.bytes, 0, length);
+    } else {
+      int start = chunks.size();
+      if (length > 0) {
+        Compression.compressBytes(entries.bytes, length, chunks);
+      }
+      if (frames != null) {
+        chunks.writeBytes(frames.array(), 0, frames.size());
+      }
+      writeChunkReference(chunks.size() - start, BlockFormat.PART_COMPRESSED_CHUNK);
+      body.writeVarint((long) length + entries.framedByteCount);
+    }
+  }
+
+  /** Refers to the last {@code storedLength} bytes of the chunks. */
+  private void writeChunkReference(int storedLength, int kind) {
+    int offset = chunks.size() - storedLength;
+    writePartTag(storedLength, kind);
+    body.writeVarint(offset);
+    body.writeInt(Bytes.computeChecksum(chunks.array(), offset, storedLength));
+  }
+
+  private void writePartTag(int length, int kind) {
+    body.writeVarint(((long) length << BlockFormat.PART_KIND_BITS) | kind);
+  }
+}
