@@ -1,0 +1,133 @@
+"""Switches back and forth with pauses, aborts and rollbacks, then retires the first log cluster."""
+
+import argparse
+import itertools
+import random
+import time
+
+from cluster import Cluster, add_cluster_arguments
+from history import HistoryWriter, get_time
+
+FINAL_STATES = ("completed", "aborted", "rolled_back")
+POLL_SECONDS = 0.25
+# Each scenario lists the commands that follow a start, and the moved share at which each is sent.
+SCENARIOS = [
+    [],
+    [("abort", 0.5), ("rollback", 0)],
+    [("pause", 0.3), ("resume", 0)],
+    [("rollback", 0.6)],
+    [("abort", 0.3)],
+    [("rollback", None)],
+]
+
+
+class SwitchDriver:
+    """Acts as the only operator of the cluster, and records what the controllers report."""
+
+    def __init__(self, cluster, history, deadline):
+        self._cluster = cluster
+        self._history = history
+        self._deadline = deadline
+
+    def run_scenario(self, request, commands):
+        """Runs one switch to a final state. A share of None waits for its completion."""
+        before = self.get_placement()
+        switch_id = self._start_switch(request)
+        for command, share in commands:
+            if share is None:
+                self._await_final_state(switch_id, before)
+            else:
+                self._await_share(switch_id, share * random.uniform(0.5, 1.5))
+            self._send_command(f"switches/{switch_id}/{command}")
+            if command == "abort":
+                self._await_final_state(switch_id, before)
+        if not commands or commands[-1][0] != "abort":
+            self._await_final_state(switch_id, before)
+
+    def retire_cluster(self, name, successor):
+        self._deadline = float("inf")
+        if any(log_cluster == name for log_cluster, _ in self.get_placement()):
+            self.run_scenario({"target": successor}, [])
+        deadline = get_time() + 60
+        while (reply := self._send_command(f"log-clusters/{name}/retire"))[
+            "status"
+        ] != 200 and get_time() < deadline:
+            time.sleep(1)
+        self._history.add_record("retirement", **reply)
+
+    def get_placement(self):
+        """Returns [log cluster, epoch] for each partition."""
+        return [
+            [entry["log_cluster"], entry["epoch"]]
+            for entry in self._cluster.get_admin("partitions")
+        ]
+
+    def _start_switch(self, request):
+        while True:
+            # An attempt without an answer may have started the switch, so the list decides.
+            self._send_command("switches", request)
+            for switch in self._cluster.get_admin("switches"):
+                if switch["state"] not in FINAL_STATES and switch["target"] == request["target"]:
+                    return switch["id"]
+            time.sleep(POLL_SECONDS)
+
+    def _send_command(self, path, body=b""):
+        reply = self._cluster.post_admin(path, body)
+        self._history.add_record("command", path=path, **reply)
+        return reply
+
+    def _poll_switch(self, switch_id):
+        time.sleep(POLL_SECONDS)
+        switch = self._cluster.get_admin(f"switches/{switch_id}")
+        self._history.add_record("switch", time=get_time(), **switch)
+        return switch
+
+    def _await_share(self, switch_id, share):
+        while get_time() < self._deadline:
+            switch = self._poll_switch(switch_id)
+            if (
+                switch["state"] in FINAL_STATES
+                or switch["moved_count"] >= share * switch["total_count"]
+            ):
+                return
+
+    def _await_final_state(self, switch_id, before):
+        while (switch := self._poll_switch(switch_id))["state"] not in FINAL_STATES:
+            if get_time() > self._deadline and switch["state"] == "running":
+                self._send_command(f"switches/{switch_id}/abort")
+        after = self.get_placement()
+        if switch["state"] == "aborted":
+            time.sleep(1)
+        self._history.add_record(
+            "switch_end", switch=switch, before=before, after=after, later=self.get_placement()
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    parser.add_argument("--output", required=True, type=argparse.FileType("w"), help="history file")
+    parser.add_argument(
+        "--duration", required=True, type=float, help="seconds until the last switch starts"
+    )
+    parser.add_argument("--log-clusters", nargs=2, default=["blue", "green"], metavar="NAME")
+    parser.add_argument("--max-wave-size", type=int, default=4)
+    parser.add_argument("--wave-interval-ms", type=int, default=200)
+    arguments = parser.parse_args()
+
+    deadline = get_time() + arguments.duration
+    driver = SwitchDriver(Cluster(arguments), HistoryWriter(arguments.output), deadline)
+    pacing = {
+        "max_wave_size": arguments.max_wave_size,
+        "wave_interval_ms": arguments.wave_interval_ms,
+    }
+    scenarios = itertools.cycle(SCENARIOS)
+    while get_time() < deadline:
+        log_clusters = [log_cluster for log_cluster, _ in driver.get_placement()]
+        target = min(arguments.log_clusters, key=log_clusters.count)
+        driver.run_scenario({"target": target} | pacing, next(scenarios))
+    driver.retire_cluster(*arguments.log_clusters)
+
+
+if __name__ == "__main__":
+    main()
