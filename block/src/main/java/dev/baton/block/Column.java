@@ -97,6 +97,12 @@ public final class Column {
     return (flags & BlockFormat.FLAG_CONSTANT) != 0;
   }
 
+  /** Returns true only if {@link #openValues} returns runs, without reading them. */
+  public boolean hasRuns() {
+    // Bit packing takes at least one bit per value.
+    return isConstant() || (values.length() > 0 && values.length() < valueCount / Byte.SIZE);
+  }
+
   /** Returns the least value of a long or boolean column, without decoding it. */
   public long minLong() {
     return min;

@@ -52,6 +52,15 @@ public final class StringDictionary {
     return offsets[code];
   }
 
+  /**
+   * Returns each entry's {@link #getUtf8Offset}, then the end of the last. The caller must not
+   * modify it.
+   */
+  public int[] getUtf8Offsets() {
+    unpackEntries();
+    return offsets;
+  }
+
   public int getUtf8Length(int code) {
     return form.computeTextLength(getStoredLength(code));
   }

@@ -55,7 +55,7 @@ final class QueryRoutes {
     return createQuery(
         environment,
         spec.resolveConsistency(),
-        new ShardOperation.Aggregation(scope, grouping, spec.resolveRanking(grouping)));
+        new ShardOperation.Aggregation(scope, grouping, spec.resolveRanking(grouping), false));
   }
 
   private static Coordinator.Query parseSearch(HttpRequest request, Environment environment) {

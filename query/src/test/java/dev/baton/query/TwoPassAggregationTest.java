@@ -12,10 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Breakdowns with too many groups for one pass. */
@@ -33,12 +36,7 @@ final class TwoPassAggregationTest {
   @ValueSource(booleans = {false, true})
   void matchesNaiveEvaluatorOnThePrefixOfTheCountingPass(boolean usageMode) {
     List<TestEvent> events = generateEvents();
-    for (int start = 0; start < events.size(); start += 5000) {
-      cluster.appendEvents(
-          start / 5000 % TestQueryCluster.PARTITION_COUNT,
-          TestQueryCluster.ENVIRONMENT,
-          events.subList(start, Math.min(events.size(), start + 5000)));
-    }
+    appendEvents(events);
     AtomicBoolean hasSecondPass = new AtomicBoolean();
     cluster.requestListener =
         request -> {
@@ -64,6 +62,58 @@ final class TwoPassAggregationTest {
     assertThat(
             answer.get("coverage").findValues("sequence").stream().mapToInt(JsonNode::asInt).sum())
         .isEqualTo(events.size());
+  }
+
+  /** Small or mostly negative values make the bounds too loose, so that one pass must follow. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1000, false",
+    "-1000, 1000, false",
+    "0, 0.001, true",
+    "-1000, 0.001, true",
+    "0, 1e300, true"
+  })
+  void ranksBySumLikeNaiveEvaluator(double minimum, double maximum, boolean needsSinglePass) {
+    RandomGenerator random = new SplittableRandom(1);
+    List<TestEvent> events =
+        IntStream.range(0, 150_000)
+            .mapToObj(id ->
+                new TestEvent(
+                    "api",
+                    id,
+                    1 + random.nextInt(3),
+                    Map.of(
+                        "user",
+                        "a-user-with-a-long-name-" + id % 140_000,
+                        "amount",
+                        random.nextDouble(minimum, maximum))))
+            .toList();
+    appendEvents(events);
+    List<ShardOperation> operations = new CopyOnWriteArrayList<>();
+    cluster.requestListener = request -> operations.add(request.operation());
+    JsonNode spec =
+        Json.parse(
+            """
+            {"calculations": [{"op": "SUM", "column": "amount"}, {"op": "COUNT"}], "breakdowns": ["user"],
+             "orders": [], "havings": [], "limit": 20, "start_time": 0, "end_time": 100, "granularity": 10}
+            """
+                .getBytes(UTF_8),
+            JsonNode.class);
+
+    new NaiveEvaluator(spec).assertAnswer(events, cluster.runQuery("api", spec));
+
+    assertThat(operations).hasAtLeastOneElementOfType(ShardOperation.CandidateAggregation.class);
+    assertThat(operations.getLast() instanceof ShardOperation.Aggregation)
+        .isEqualTo(needsSinglePass);
+  }
+
+  private void appendEvents(List<TestEvent> events) {
+    for (int start = 0; start < events.size(); start += 5000) {
+      cluster.appendEvents(
+          start / 5000 % TestQueryCluster.PARTITION_COUNT,
+          TestQueryCluster.ENVIRONMENT,
+          events.subList(start, Math.min(events.size(), start + 5000)));
+    }
   }
 
   /** The most frequent groups have distinct counts; weighted, some single events outrank them. */

@@ -1,5 +1,9 @@
 package dev.baton.scan;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Sizes reusable arrays. A replaced array loses its contents, and one that an oversized block
  * needed is not retained.
@@ -7,7 +11,15 @@ package dev.baton.scan;
 final class Buffers {
   private static final int MAX_RETAINED_LENGTH = 1 << 18;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Buffers() {}
+
+  /** Returns the eight bytes at {@code offset}, little-endian. */
+  static long getLong(byte[] bytes, int offset) {
+    return (long) LONGS.get(bytes, offset);
+  }
 
   static byte[] reserve(byte[] array, int length) {
     return isReusable(array.length, length) ? array : new byte[roundLength(length)];

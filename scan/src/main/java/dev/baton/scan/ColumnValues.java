@@ -103,6 +103,14 @@ public final class ColumnValues {
   }
 
   void markLongRange(long minimum, long maximum, byte[] matches) {
+    if (size > 0 && positions[size - 1] == size - 1 && minimum <= maximum) {
+      // Without a branch or an indirection, the compiler vectorizes this loop.
+      for (int i = 0; i < size; i++) {
+        long difference = longs[i] ^ Math.min(maximum, Math.max(minimum, longs[i]));
+        matches[i] = (byte) (((difference | -difference) >>> 63) ^ 1);
+      }
+      return;
+    }
     for (int i = 0; i < size; i++) {
       matches[positions[i]] = (byte) (longs[i] >= minimum && longs[i] <= maximum ? 1 : 0);
     }

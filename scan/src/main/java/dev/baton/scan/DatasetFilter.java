@@ -36,7 +36,7 @@ public final class DatasetFilter {
     Column datasets = block.datasetColumn();
     if (!datasets.isConstant()) {
       byte[] matches = rows.clearMatches();
-      matcher.markMatches(datasets, rows.readValues(datasets), matches);
+      matcher.markMatches(datasets, rows, matches);
       rows.retainMatches(matches, false);
     } else if (!matchesName(datasets.readDictionary().getString(0))) {
       rows.selectNone();

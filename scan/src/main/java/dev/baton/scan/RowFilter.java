@@ -39,7 +39,7 @@ public final class RowFilter {
             matches[values.positions()[i]] = 1;
           }
         } else {
-          matcher.markMatches(column, rows.readValues(column), matches);
+          matcher.markMatches(column, rows, matches);
         }
       }
       return mightMatch;

@@ -118,7 +118,22 @@ public final class RowSelection {
     int[] target = Buffers.reserve(rowBuffer, size);
     int inversion = isNegated ? 1 : 0;
     int count = 0;
-    for (int position = 0; position < size; position++) {
+    int position = 0;
+    long wordInversion = inversion * 0x0101010101010101L;
+    for (; position <= size - Long.SIZE; position += Long.SIZE) {
+      long kept = 0;
+      for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+        // The product's top byte has the lowest bit of each of the word's bytes.
+        kept |=
+            ((Buffers.getLong(flags, position + offset) ^ wordInversion) * 0x0102040810204080L
+                    >>> 56)
+                << offset;
+      }
+      for (; kept != 0; kept &= kept - 1) {
+        target[count++] = source[position + Long.numberOfTrailingZeros(kept)];
+      }
+    }
+    for (; position < size; position++) {
       target[count] = source[position];
       count += flags[position] ^ inversion;
     }

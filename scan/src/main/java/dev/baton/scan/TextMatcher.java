@@ -1,6 +1,5 @@
 package dev.baton.scan;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.block.Column;
@@ -64,10 +63,7 @@ interface TextMatcher {
     }
   }
 
-  /**
-   * Accepts the texts that contain {@code part}. One vectorized search covers all of a dictionary's
-   * bytes.
-   */
+  /** Accepts the texts that contain {@code part}. One search covers all of a dictionary's bytes. */
   record Substring(String part) implements TextMatcher {
     private static final int MIN_SEARCHED_ENTRY_COUNT = 128;
 
@@ -83,17 +79,20 @@ interface TextMatcher {
           || part.isEmpty()) {
         return TextMatcher.super.createVerdicts(dictionary, valueCount);
       }
-      // Latin-1 maps each byte to one character.
-      String entries = new String(dictionary.getUtf8Bytes(), ISO_8859_1);
-      String pattern = new String(part.getBytes(UTF_8), ISO_8859_1);
+      byte[] entries = dictionary.getUtf8Bytes();
+      int[] offsets = dictionary.getUtf8Offsets();
+      byte[] pattern = part.getBytes(UTF_8);
       byte[] verdicts = new byte[dictionary.size()];
-      int match = entries.indexOf(pattern, dictionary.getUtf8Offset(0));
-      for (int code = 0; code < verdicts.length && match >= 0; code++) {
-        int end = dictionary.getUtf8Offset(code) + dictionary.getUtf8Length(code);
-        if (match < end) {
-          verdicts[code] = (byte) (match + pattern.length() <= end ? 1 : 0);
-          match = entries.indexOf(pattern, end);
+      for (int code = 0; code < verdicts.length; code++) {
+        int match =
+            SubstringSearch.findPattern(entries, offsets[code], offsets[verdicts.length], pattern);
+        if (match < 0) {
+          break;
         }
+        while (offsets[code + 1] <= match) {
+          code++;
+        }
+        verdicts[code] = (byte) (match + pattern.length <= offsets[code + 1] ? 1 : 0);
       }
       return verdicts;
     }

@@ -3,6 +3,7 @@ package dev.baton.scan;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.block.Column;
+import dev.baton.block.StringDictionary;
 import dev.baton.block.ValueType;
 
 /**
@@ -28,6 +29,12 @@ public final class ValueHashes {
       for (int i = 0; i < hashes.length; i++) {
         hashes[i] = hashNumber(column.type(), values, i);
       }
+    } else if (column.type() == ValueType.STRING && hashes.length >= column.dictionarySize()) {
+      long[] hashesByCode = hashEntries(column.readDictionary());
+      int[] codes = values.codes();
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = hashesByCode[codes[i]];
+      }
     } else if (hashes.length > 0) {
       hashTexts(column, values.codes(), hashes);
     }
@@ -39,6 +46,18 @@ public final class ValueHashes {
     return HASHER.hashLongLongToLong(first, second);
   }
 
+  private static long[] hashEntries(StringDictionary dictionary) {
+    byte[] bytes = dictionary.getUtf8Bytes();
+    int[] offsets = dictionary.getUtf8Offsets();
+    long[] hashes = new long[dictionary.size()];
+    for (int code = 0; code < hashes.length; code++) {
+      hashes[code] =
+          HASHER.hashBytesToLong(bytes, offsets[code], offsets[code + 1] - offsets[code]);
+    }
+    return hashes;
+  }
+
+  /** Hashes only the entries that {@code codes} use. */
   private static void hashTexts(Column column, int[] codes, long[] hashes) {
     DictionaryCursor entries = new DictionaryCursor(column, hashes.length);
     long tag = column.type() == ValueType.JSON ? JSON_TAG : 0;

@@ -3,7 +3,9 @@ package dev.baton.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.block.Column;
+import dev.baton.block.IntegerReader;
 import dev.baton.block.StringDictionary;
+import dev.baton.block.ValueType;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -102,7 +104,15 @@ record ValueMatcher(
   }
 
   /** Sets the flag in {@code matches} of each position whose value is accepted. */
-  void markMatches(Column column, ColumnValues values, byte[] matches) {
+  void markMatches(Column column, RowSelection rows, byte[] matches) {
+    if (column.type() == ValueType.STRING
+        && column.isDense()
+        && rows.size() == column.valueCount()
+        && column.hasRuns()) {
+      markTextRuns(column, matches);
+      return;
+    }
+    ColumnValues values = rows.readValues(column);
     switch (column.type()) {
       case LONG -> {
         values.markLongRange(numberRange.minLong(), numberRange.maxLong(), matches);
@@ -141,11 +151,27 @@ record ValueMatcher(
     int[] codes = values.codes();
     boolean isEveryEntryTested = verdicts.length <= values.size();
     for (int i = 0; i < Math.min(verdicts.length, values.size()); i++) {
-      int code = isEveryEntryTested ? i : codes[i];
-      if (verdicts[code] == TextMatcher.UNKNOWN_VERDICT) {
-        verdicts[code] = (byte) (textMatcher.matchesText(dictionary.getString(code)) ? 1 : 0);
-      }
+      resolveVerdict(dictionary, verdicts, isEveryEntryTested ? i : codes[i]);
     }
     values.markCodes(verdicts, matches);
+  }
+
+  /** Flags whole runs, as datasets and resource attributes have them. All rows must be selected. */
+  private void markTextRuns(Column column, byte[] matches) {
+    StringDictionary dictionary = column.readDictionary();
+    IntegerReader.Runs runs = (IntegerReader.Runs) column.openValues();
+    byte[] verdicts = textMatcher.createVerdicts(dictionary, runs.runCount());
+    for (int run = 0, row = 0; run < runs.runCount(); row += runs.getLength(run++)) {
+      if (resolveVerdict(dictionary, verdicts, (int) runs.getValue(run)) == 1) {
+        Arrays.fill(matches, row, row + runs.getLength(run), (byte) 1);
+      }
+    }
+  }
+
+  private byte resolveVerdict(StringDictionary dictionary, byte[] verdicts, int code) {
+    if (verdicts[code] == TextMatcher.UNKNOWN_VERDICT) {
+      verdicts[code] = (byte) (textMatcher.matchesText(dictionary.getString(code)) ? 1 : 0);
+    }
+    return verdicts[code];
   }
 }

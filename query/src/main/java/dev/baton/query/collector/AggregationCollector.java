@@ -11,9 +11,9 @@ import dev.baton.store.StoredBlock;
 import java.util.List;
 
 /**
- * Groups and aggregates the matching events in one pass. If the query keeps only the most frequent
- * of many groups, it stops as soon as its state is large, and asks for two passes instead; its
- * partial result is then empty.
+ * Groups and aggregates the matching events in one pass. If the query keeps only the greatest
+ * counts or sums of many groups, it stops as soon as its state is large, and asks for two passes
+ * instead; its partial result is then empty.
  */
 final class AggregationCollector implements Collector {
   private static final long MAX_SINGLE_PASS_BYTES = 2 << 20;
@@ -37,7 +37,8 @@ final class AggregationCollector implements Collector {
       uncheckedRowCount = 0;
       Ranking ranking = aggregation.ranking();
       needsTwoPasses =
-          ranking.keepsMostFrequent()
+          !aggregation.isSinglePass()
+              && ranking.hasAdditiveOrder()
               && table.groupCount() > 2 * ranking.limit()
               && table.estimateBytes() > MAX_SINGLE_PASS_BYTES;
     }

@@ -6,6 +6,7 @@ import dev.baton.block.Block;
 import dev.baton.query.grouping.GroupCounter;
 import dev.baton.query.grouping.GroupHasher;
 import dev.baton.query.grouping.GroupTable;
+import dev.baton.query.grouping.RankBound;
 import dev.baton.query.grouping.ResultWriter;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
@@ -80,9 +81,14 @@ final class CandidateCollector implements Collector {
 
   @Override
   public PassResult finishPass(List<Coverage> coverage) {
+    ShardOperation.Aggregation query = candidates.aggregation();
+    if (!new RankBound(query.grouping(), query.ranking())
+        .isAnswerProven(table, query.ranking(), candidates.excludedWeight())) {
+      return new PassResult.NextPass(
+          new ShardOperation.Aggregation(query.scope(), query.grouping(), query.ranking(), true));
+    }
     return new PassResult.Answer(
-        candidates.coverage(),
-        new ResultWriter(table, candidates.aggregation().ranking())::writeResults);
+        candidates.coverage(), new ResultWriter(table, query.ranking())::writeResults);
   }
 
   @Override

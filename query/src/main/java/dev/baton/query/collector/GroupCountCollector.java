@@ -3,13 +3,16 @@ package dev.baton.query.collector;
 import dev.baton.block.Block;
 import dev.baton.query.grouping.GroupCounter;
 import dev.baton.query.grouping.GroupHasher;
+import dev.baton.query.grouping.RankBound;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
 import dev.baton.scan.RowSelection;
 import dev.baton.store.StoredBlock;
 import java.util.List;
 
-/** The first of two passes over many groups: finds the hashes of those with the greatest counts. */
+/**
+ * The first of two passes over many groups: finds the hashes of those with the greatest weights.
+ */
 final class GroupCountCollector implements Collector {
   /**
    * Groups with equal hashes are counted together, and so may displace a true candidate; the second
@@ -21,11 +24,13 @@ final class GroupCountCollector implements Collector {
   private final ScopeFilter scope;
   private final ShardOperation.Aggregation aggregation;
   private final GroupHasher hasher;
+  private final RankBound bound;
   private final GroupCounter counter = new GroupCounter();
 
   GroupCountCollector(ScopeFilter scope, ShardOperation.Aggregation aggregation) {
     this.scope = scope;
     this.aggregation = aggregation;
+    this.bound = new RankBound(aggregation.grouping(), aggregation.ranking());
     this.hasher = new GroupHasher(aggregation.grouping().breakdowns());
   }
 
@@ -34,8 +39,7 @@ final class GroupCountCollector implements Collector {
     Block block = stored.openBlock();
     scope.selectRows(block, rows);
     long[] hashes = hasher.hashRows(block, rows);
-    long[] weights =
-        aggregation.grouping().usageMode() ? rows.fillWeights(1) : rows.readSampleRates(block);
+    long[] weights = bound.computeWeights(block, rows);
     for (int position = 0; position < hashes.length; position++) {
       counter.addWeight(hashes[position], weights[position]);
     }
@@ -59,11 +63,12 @@ final class GroupCountCollector implements Collector {
 
   @Override
   public PassResult finishPass(List<Coverage> coverage) {
+    // Twice the limit leaves a gap below the answer, which the bound of a sum needs.
+    GroupCounter.Selection heaviest =
+        counter.selectHeaviest(2 * aggregation.ranking().limit() + SPARE_CANDIDATE_COUNT);
     return new PassResult.NextPass(
         new ShardOperation.CandidateAggregation(
-            aggregation,
-            counter.selectHeaviest(aggregation.ranking().limit() + SPARE_CANDIDATE_COUNT),
-            coverage));
+            aggregation, heaviest.hashes(), heaviest.excludedWeight(), coverage));
   }
 
   @Override

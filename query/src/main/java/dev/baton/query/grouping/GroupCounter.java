@@ -9,9 +9,9 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * Sums weights by group hash, in about 8 bytes for each group and without a cache miss for each
- * row. Additions are appended to one of 1,024 partitions, which is small enough to be compacted
- * inside the processor's cache.
+ * Sums non-negative weights, with saturation, by group hash, in about 8 bytes for each group and
+ * without a cache miss for each row. Additions are appended to one of 1,024 partitions, which is
+ * small enough to be compacted inside the processor's cache.
  *
  * <p>An entry is 48 bits of hash and 16 of weight; a weight of 0 means that the next entry is a
  * 64-bit weight. With the partition, 58 bits of a hash identify a group.
@@ -23,6 +23,12 @@ public final class GroupCounter {
 
   /** A random odd number, so that no stored values can be chosen to cluster in the table. */
   private static final long SLOT_MULTIPLIER = new SecureRandom().nextLong() | 1;
+
+  /**
+   * Truncated hashes in ascending order, and the greatest weight of any other group, or a negative
+   * one.
+   */
+  public record Selection(long[] hashes, long excludedWeight) {}
 
   private record WeightedKey(long weight, long key) {}
 
@@ -37,6 +43,7 @@ public final class GroupCounter {
 
   private int[] slots = new int[0];
   private int compactedCount;
+  private long capacity;
 
   /** Returns the bits of {@code hash} that identify a group. */
   public static long truncateHash(long hash) {
@@ -58,11 +65,8 @@ public final class GroupCounter {
     return compactedCount < PARTITION_COUNT;
   }
 
-  /**
-   * Returns the truncated hashes of the {@code count} heaviest groups, in ascending order. All
-   * partitions must be compacted.
-   */
-  public long[] selectHeaviest(int count) {
+  /** Returns the {@code count} heaviest groups. All partitions must be compacted. */
+  public Selection selectHeaviest(int count) {
     PriorityQueue<WeightedKey> lightestFirst =
         new PriorityQueue<>(
             Comparator.comparingLong(WeightedKey::weight).thenComparingLong(WeightedKey::key));
@@ -79,7 +83,8 @@ public final class GroupCounter {
         }
       }
     }
-    return lightestFirst.stream().mapToLong(WeightedKey::key).sorted().toArray();
+    return new Selection(
+        lightestFirst.stream().mapToLong(WeightedKey::key).sorted().toArray(), threshold.weight());
   }
 
   public byte[] toBytes() {
@@ -105,11 +110,12 @@ public final class GroupCounter {
   }
 
   public long estimateBytes() {
-    return Long.BYTES * Arrays.stream(partitions).mapToLong(entries -> entries.length).sum();
+    return Long.BYTES * capacity;
   }
 
   private void reserveEntries(int partition, int count) {
     if (sizes[partition] + count > partitions[partition].length) {
+      capacity += (long) sizes[partition] + count - partitions[partition].length;
       partitions[partition] = Arrays.copyOf(partitions[partition], sizes[partition] + count);
     }
   }
@@ -161,7 +167,8 @@ public final class GroupCounter {
         pairs[end++] = hashBits;
         pairs[end++] = 0;
       }
-      pairs[slots[slot]] += getWeight(entries, index);
+      long sum = pairs[slots[slot]] + getWeight(entries, index);
+      pairs[slots[slot]] = sum < 0 ? Long.MAX_VALUE : sum;
     }
     return end;
   }

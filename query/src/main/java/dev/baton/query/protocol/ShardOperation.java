@@ -21,8 +21,11 @@ import java.util.List;
   @JsonSubTypes.Type(ShardOperation.Export.class)
 })
 public sealed interface ShardOperation {
-  /** Groups and aggregates events. */
-  record Aggregation(EventScope scope, Grouping grouping, Ranking ranking)
+  /**
+   * Groups and aggregates events. Unless {@code isSinglePass}, many groups make it ask for two
+   * passes.
+   */
+  record Aggregation(EventScope scope, Grouping grouping, Ranking ranking, boolean isSinglePass)
       implements ShardOperation {}
 
   /** Counts the groups of {@code aggregation} by their hashes. */
@@ -30,9 +33,11 @@ public sealed interface ShardOperation {
 
   /**
    * Runs {@code aggregation} on the groups that have one of the sorted {@code groupHashes}, within
-   * {@code coverage}.
+   * {@code coverage}. No other group weighs more than {@code excludedWeight}, which is negative if
+   * there is none.
    */
-  record CandidateAggregation(Aggregation aggregation, long[] groupHashes, List<Coverage> coverage)
+  record CandidateAggregation(
+      Aggregation aggregation, long[] groupHashes, long excludedWeight, List<Coverage> coverage)
       implements ShardOperation {}
 
   /** Finds the {@code limit} newest events. */

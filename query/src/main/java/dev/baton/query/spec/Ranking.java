@@ -6,11 +6,20 @@ import java.util.List;
 
 /** The clauses that apply only after all shards are merged. */
 public record Ranking(List<Having> havings, List<Order> orders, int limit) {
+  /** Returns whether a pass that only sums one weight for each group can find the candidates. */
+  public boolean hasAdditiveOrder() {
+    return keepsMostFrequent()
+        || (!orders.isEmpty()
+            && orders.getFirst().op() == CalculationOperator.SUM
+            && orders.getFirst().order() == Order.Direction.DESCENDING
+            && havings.isEmpty());
+  }
+
   /**
    * Returns whether the answer's groups are always among the {@code limit} with the greatest
    * counts.
    */
-  public boolean keepsMostFrequent() {
+  private boolean keepsMostFrequent() {
     return orders.size() == 1
         && orders.getFirst().op() == CalculationOperator.COUNT
         && orders.getFirst().order() == Order.Direction.DESCENDING

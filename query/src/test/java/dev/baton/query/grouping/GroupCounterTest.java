@@ -27,7 +27,7 @@ final class GroupCounterTest {
       merged.mergeBytes(counter.toBytes());
     }
     while (merged.compactNextPartition()) {}
-    assertThat(merged.selectHeaviest(50_000))
+    assertThat(merged.selectHeaviest(50_000).hashes())
         .isEqualTo(
             weightsByKey.keySet().stream()
                 .sorted(
