@@ -12,6 +12,15 @@ public final class FatalErrors {
 
   private FatalErrors() {}
 
+  /** Runs {@code task}, and halts the process if it throws. */
+  public static void runOrHalt(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      haltProcess(failure);
+    }
+  }
+
   /** Logs {@code failure} and halts without running shutdown hooks. */
   public static void haltProcess(Throwable failure) {
     try {

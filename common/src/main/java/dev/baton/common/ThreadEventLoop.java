@@ -38,13 +38,13 @@ public final class ThreadEventLoop implements EventLoop, Service {
 
   @Override
   public void execute(Runnable task) {
-    executor.execute(() -> runOrHalt(task));
+    executor.execute(() -> FatalErrors.runOrHalt(task));
   }
 
   @Override
   public Cancellable schedule(long delayMs, Runnable task) {
     ScheduledFuture<?> timer =
-        executor.schedule(() -> runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+        executor.schedule(() -> FatalErrors.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
     return () -> timer.cancel(false);
   }
 
@@ -52,13 +52,5 @@ public final class ThreadEventLoop implements EventLoop, Service {
   @Override
   public void close() {
     executor.shutdown();
-  }
-
-  private static void runOrHalt(Runnable task) {
-    try {
-      task.run();
-    } catch (Throwable failure) {
-      FatalErrors.haltProcess(failure);
-    }
   }
 }

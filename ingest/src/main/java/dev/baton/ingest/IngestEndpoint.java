@@ -42,11 +42,6 @@ final class IngestEndpoint implements StreamingHandler {
    */
   private static final long MAX_ENCODING_EXTENSION_MS = 30_000;
 
-  /** Replicating a very large batch takes time even when nothing is wrong. */
-  private static final int LARGE_BLOCK_BYTES = 4 << 20;
-
-  private static final long LARGE_BLOCK_TIMEOUT_MS = 20_000;
-
   // With a shorter delay, clients would spend their few attempts during one takeover.
   private static final int MIN_RETRY_AFTER_SECONDS = 2;
   private static final int MAX_RETRY_AFTER_SECONDS = 4;
@@ -188,7 +183,7 @@ final class IngestEndpoint implements StreamingHandler {
       }
       reservation.resizeTo((long) BodyBuffer.REQUEST_OVERHEAD_BYTES + blockBytes);
       long timeoutMs =
-          (blockBytes > LARGE_BLOCK_BYTES ? LARGE_BLOCK_TIMEOUT_MS : HOLD_TIMEOUT_MS)
+          HOLD_TIMEOUT_MS
               + Math.min(encoded.largeLaneMs(), MAX_ENCODING_EXTENSION_MS)
               - measureAgeMs();
       return pipeline

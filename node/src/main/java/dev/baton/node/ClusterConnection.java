@@ -11,12 +11,7 @@ import java.util.List;
 
 /** Owns the clients behind a {@link ClusterAccess}. */
 public final class ClusterConnection implements Service {
-  /** Network threads decode nothing, and fewer of them share each wake-up among more messages. */
-  private static final int CORES_PER_NETWORK_THREAD = 2;
-
-  private final NetworkThreads threads =
-      new NetworkThreads(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_NETWORK_THREAD));
+  private final NetworkThreads threads;
   private final ZooKeeperMetadataStore metadata;
   private final NettyRpcClient rpc;
   private final ClusterAccess access;
@@ -25,19 +20,25 @@ public final class ClusterConnection implements Service {
       List<Endpoint> controllers,
       String zone,
       ClusterCredentials credentials,
-      MeterRegistry meters) {
+      MeterRegistry meters,
+      NetworkThreads threads) {
+    this.threads = threads;
     metadata = new ZooKeeperMetadataStore(controllers, credentials);
     rpc = new NettyRpcClient(credentials, threads);
     access = new ClusterAccess(zone, credentials, metadata, rpc, meters);
   }
 
-  /** Connects in the background to the metadata ports of {@code controllers}. */
+  /**
+   * Connects in the background to the metadata ports of {@code controllers}. The connection closes
+   * {@code threads}.
+   */
   public static ClusterConnection open(
       List<Endpoint> controllers,
       String zone,
       ClusterCredentials credentials,
-      MeterRegistry meters) {
-    return new ClusterConnection(controllers, zone, credentials, meters);
+      MeterRegistry meters,
+      NetworkThreads threads) {
+    return new ClusterConnection(controllers, zone, credentials, meters, threads);
   }
 
   public ClusterAccess access() {

@@ -3,9 +3,11 @@ package dev.baton.transport;
 import dev.baton.common.Service;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,18 +16,40 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** The threads that serve all HTTP and RPC connections of a process. */
+/** Threads that serve HTTP and RPC connections. */
 public final class NetworkThreads implements Service {
   private final EventLoopGroup group;
 
+  /** Creates threads that handle each message as soon as it arrives. */
   public NetworkThreads(int threadCount) {
+    this("network", threadCount, DefaultSelectStrategyFactory.INSTANCE);
+  }
+
+  private NetworkThreads(String name, int threadCount, SelectStrategyFactory strategy) {
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory("network", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            new DefaultThreadFactory(name, true),
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(0, strategy)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), strategy));
+  }
+
+  /**
+   * Returns threads that under load wake once per {@code interval}, which may delay a message, task
+   * or timer by that long.
+   */
+  public static NetworkThreads createBatching(String name, int threadCount, Duration interval) {
+    return new NetworkThreads(name, threadCount, () -> new WakeUpLimiter(interval));
+  }
+
+  /** Returns one of the threads as a loop for protocol classes, which must not block. */
+  public dev.baton.common.EventLoop selectProtocolLoop() {
+    return new NetworkEventLoop(group.next());
   }
 
   /** Returns the threads in turn. */

@@ -1,7 +1,7 @@
 package dev.baton.writer;
 
+import dev.baton.common.EventLoop;
 import dev.baton.common.Service;
-import dev.baton.common.ThreadEventLoop;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.log.write.WriterLimits;
@@ -11,13 +11,13 @@ import dev.baton.writer.host.HostContext;
 import dev.baton.writer.host.WriterNode;
 import java.security.SecureRandom;
 
-/** Runs an ingest node's writers and standbys, and its connection to the log, on one thread. */
+/** Runs an ingest node's writers and standbys, and its connection to the log, on one loop. */
 public final class WriterHost implements Service {
-  private final ThreadEventLoop loop = new ThreadEventLoop("log-writer");
+
   private final ForwardingLog log;
   private final WriterNode writers;
 
-  private WriterHost(NodeContext node, SegmentStores stores) {
+  private WriterHost(NodeContext node, EventLoop loop, SegmentStores stores) {
     log = new ForwardingLog(loop, new SecureRandom(), node.cluster(), stores);
     writers =
         new WriterNode(
@@ -26,8 +26,8 @@ public final class WriterHost implements Service {
   }
 
   /** Blocks until a controller has created the cluster. */
-  public static WriterHost start(NodeContext node, SegmentStores stores) {
-    return new WriterHost(node, stores);
+  public static WriterHost start(NodeContext node, EventLoop loop, SegmentStores stores) {
+    return new WriterHost(node, loop, stores);
   }
 
   public PartitionedLog log() {
@@ -39,6 +39,5 @@ public final class WriterHost implements Service {
   public void close() {
     writers.stopNode().join();
     log.close();
-    loop.close();
   }
 }

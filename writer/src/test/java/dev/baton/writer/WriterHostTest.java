@@ -22,6 +22,7 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
 import dev.baton.node.TestNodes;
+import dev.baton.transport.NetworkThreads;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,11 +49,15 @@ class WriterHostTest {
   @Test
   void batchesOfAnySizeKeepTheirOrderWhileTheWriterNodeStops(@TempDir Path directory) {
     createCluster();
-    try (TestNodes nodes = new TestNodes(metadata, directory);
+    try (NetworkThreads threads =
+            NetworkThreads.createBatching("log-writer", 2, Duration.ofMillis(3));
+        TestNodes nodes = new TestNodes(metadata, directory);
         LogClient client = LogClient.open(nodes.createClientAccess(), stores)) {
-      WriterHost first = WriterHost.start(nodes.startNode("ingest-1", Role.INGEST, "a"), stores);
+      WriterHost first =
+          WriterHost.start(
+              nodes.startNode("ingest-1", Role.INGEST, "a"), threads.selectProtocolLoop(), stores);
       NodeContext secondNode = nodes.startNode("ingest-2", Role.INGEST, "b");
-      try (WriterHost second = WriterHost.start(secondNode, stores)) {
+      try (WriterHost second = WriterHost.start(secondNode, threads.selectProtocolLoop(), stores)) {
         List<Batch> batches =
             new ArrayList<>(
                 Stream.of(0, 2 << 20, Batch.MAX_PAYLOAD_BYTES, 1).map(this::createBatch).toList());

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class EncoderPool implements Service {
   private static final int SMALL_BODY_BYTES = 2 << 20;
 
+  /** What one thread encodes in about 5 ms. A smaller backlog does not wake a second one. */
+  private static final int BACKLOG_BYTES_PER_THREAD = 2 << 20;
+
+  /** The fixed cost of a request, as an equivalent body size. */
+  private static final int REQUEST_COST_BYTES = 32 << 10;
+
   /** The heap size per thread of a lane, as a multiple of its largest body. */
   private static final int HEAP_PER_SMALL_THREAD = 32;
 
@@ -39,23 +45,33 @@ public final class EncoderPool implements Service {
    */
   public record Result(Batch batch, long largeLaneMs) {}
 
-  private record Task(Submission request, long enqueuedAtMs, CompletableFuture<Result> result) {}
+  private record Task(
+      Submission request,
+      long estimatedBytes,
+      long enqueuedAtMs,
+      CompletableFuture<Result> result) {}
 
-  private final FairQueue<Task> smallLane = new FairQueue<>();
-  private final FairQueue<Task> largeLane = new FairQueue<>();
+  private final FairQueue<Task> smallLane;
+  private final FairQueue<Task> largeLane;
   private final List<Thread> threads = new ArrayList<>();
 
   public EncoderPool(int coreCount, long heapBytes, int maxBodyBytes) {
+    smallLane =
+        new FairQueue<>(
+            Math.clamp(heapBytes / HEAP_PER_SMALL_THREAD / SMALL_BODY_BYTES, 1, coreCount),
+            task -> REQUEST_COST_BYTES + task.estimatedBytes(),
+            BACKLOG_BYTES_PER_THREAD);
+    largeLane =
+        new FairQueue<>(
+            Math.clamp(heapBytes / HEAP_PER_LARGE_THREAD / maxBodyBytes, 1, coreCount), _ -> 1, 1);
     startLane(
         "small",
         smallLane,
-        Math.clamp(heapBytes / HEAP_PER_SMALL_THREAD / SMALL_BODY_BYTES, 1, coreCount),
         SMALL_BODY_BYTES,
         (task, _) -> largeLane.addTask(task.request().environmentId(), task));
     startLane(
         "large",
         largeLane,
-        Math.clamp(heapBytes / HEAP_PER_LARGE_THREAD / maxBodyBytes, 1, coreCount),
         maxBodyBytes,
         (task, failure) -> task.result().completeExceptionally(failure));
   }
@@ -74,9 +90,12 @@ public final class EncoderPool implements Service {
 
   /** Completes on a thread of the pool. */
   public CompletableFuture<Result> encodeBatch(Submission request) {
-    Task task = new Task(request, ThreadEventLoop.readMonotonicMs(), new CompletableFuture<>());
-    boolean isSmall = request.compression().estimatePlainBytes(request.body()) <= SMALL_BODY_BYTES;
-    (isSmall ? smallLane : largeLane).addTask(request.environmentId(), task);
+    long estimatedBytes = request.compression().estimatePlainBytes(request.body());
+    Task task =
+        new Task(
+            request, estimatedBytes, ThreadEventLoop.readMonotonicMs(), new CompletableFuture<>());
+    (estimatedBytes <= SMALL_BODY_BYTES ? smallLane : largeLane)
+        .addTask(request.environmentId(), task);
     return task.result();
   }
 
@@ -88,10 +107,9 @@ public final class EncoderPool implements Service {
   private void startLane(
       String name,
       FairQueue<Task> lane,
-      int threadCount,
       int maxBodyBytes,
       BiConsumer<Task, SizeLimitException> onTooLarge) {
-    for (int i = 0; i < threadCount; i++) {
+    for (int i = 0; i < lane.workerCount(); i++) {
       BatchEncoder encoder = new BatchEncoder(maxBodyBytes);
       threads.add(
           Thread.ofPlatform()
@@ -131,7 +149,7 @@ public final class EncoderPool implements Service {
     } catch (RuntimeException e) {
       task.result().completeExceptionally(e);
     }
-    lane.recordCost(task.request().environmentId(), System.nanoTime() - startNs);
+    lane.finishTask(task.request().environmentId(), task, System.nanoTime() - startNs);
   }
 
   private static long measureDelayMs(@Nullable Task task) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ final class FairQueue<T> {
     }
   }
 
+  private final int workerCount;
+  private final ToLongFunction<T> weigher;
+  private final long weightPerWorker;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<Integer, Backlog<T>> backlogs = new HashMap<>();
   private final PriorityQueue<Backlog<T>> schedule =
@@ -43,9 +47,27 @@ final class FairQueue<T> {
   /** The cost to which an environment with a permanent backlog has been entitled so far. */
   private long virtualTime;
 
+  /** The weight of the queued and running tasks. */
+  private long pendingWeight;
+
+  /**
+   * Another worker is woken only if the active ones have over {@code weightPerWorker} each, because
+   * a wake-up and a cold cache cost more than a small task. Weights are positive.
+   */
+  FairQueue(int workerCount, ToLongFunction<T> weigher, long weightPerWorker) {
+    this.workerCount = workerCount;
+    this.weigher = weigher;
+    this.weightPerWorker = weightPerWorker;
+  }
+
+  int workerCount() {
+    return workerCount;
+  }
+
   void addTask(int environmentId, T task) {
     lock.lock();
     try {
+      pendingWeight += weigher.applyAsLong(task);
       Backlog<T> backlog = backlogs.get(environmentId);
       if (backlog == null) {
         backlog = new Backlog<>(environmentId, virtualTime);
@@ -53,7 +75,8 @@ final class FairQueue<T> {
         schedule.add(backlog);
       }
       backlog.tasks.add(task);
-      if (!idleWorkers.isEmpty()) {
+      if (!idleWorkers.isEmpty()
+          && pendingWeight > (workerCount - idleWorkers.size()) * weightPerWorker) {
         idleWorkers.pop().signal();
       }
     } finally {
@@ -86,9 +109,10 @@ final class FairQueue<T> {
   }
 
   /** Charges an environment for a task that has ended. */
-  void recordCost(int environmentId, long cost) {
+  void finishTask(int environmentId, T task, long cost) {
     lock.lock();
     try {
+      pendingWeight -= weigher.applyAsLong(task);
       Backlog<T> backlog = backlogs.get(environmentId);
       virtualTime += Math.ceilDiv(cost, backlogs.size() + (backlog == null ? 1 : 0));
       if (backlog != null) {

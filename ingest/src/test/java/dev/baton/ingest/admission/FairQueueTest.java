@@ -2,14 +2,18 @@ package dev.baton.ingest.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.Conditions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Each task is its environment's ID, which is also its cost. */
+/** Each task is its environment's ID, which is also its cost and weight. */
 class FairQueueTest {
-  private final FairQueue<Integer> queue = new FairQueue<>();
+  private final FairQueue<Integer> queue = new FairQueue<>(2, task -> task, 10);
 
   @Test
   void newEnvironmentOvertakesABacklog() throws InterruptedException {
@@ -40,6 +44,23 @@ class FairQueueTest {
     assertThat(Collections.frequency(order, 10)).isGreaterThanOrEqualTo(99);
   }
 
+  @Test
+  void secondWorkerWakesOnlyWhenTheFirstHasEnoughWork() throws Exception {
+    addTasks(4, 1);
+    assertThat(queue.takeTask()).isEqualTo(4);
+    FutureTask<Integer> secondTask = new FutureTask<>(queue::takeTask);
+    Thread secondWorker = Thread.ofPlatform().daemon().start(secondTask);
+    Conditions.waitUntil(
+        "the second worker is idle",
+        Duration.ofSeconds(30),
+        () -> secondWorker.getState() == Thread.State.WAITING);
+
+    addTasks(4, 1);
+    assertThat(secondWorker.join(Duration.ofMillis(100))).isFalse();
+    addTasks(4, 1);
+    assertThat(secondTask.get(30, TimeUnit.SECONDS)).isEqualTo(4);
+  }
+
   private void addTasks(int environmentId, int count) {
     for (int i = 0; i < count; i++) {
       queue.addTask(environmentId, environmentId);
@@ -50,7 +71,7 @@ class FairQueueTest {
     List<Integer> order = new ArrayList<>();
     while (order.size() < count) {
       order.add(queue.takeTask());
-      queue.recordCost(order.getLast(), order.getLast());
+      queue.finishTask(order.getLast(), order.getLast(), order.getLast());
     }
     return order;
   }

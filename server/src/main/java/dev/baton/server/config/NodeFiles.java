@@ -50,7 +50,8 @@ public record NodeFiles(Path directory, NodeConfiguration configuration) {
         configuration.topology().listMetadataEndpoints(),
         configuration.findSelf().zone(),
         loadCredentials(),
-        meters);
+        meters,
+        NodeThreads.createForRpc(configuration.findSelf().role()));
   }
 
   private TlsFiles findTlsFiles(String identityFile) {

@@ -17,6 +17,7 @@ import dev.baton.node.NodeStatus;
 import dev.baton.server.config.NodeConfiguration;
 import dev.baton.server.config.NodeFiles;
 import dev.baton.server.config.NodeSpecification;
+import dev.baton.server.config.NodeThreads;
 import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
@@ -82,7 +83,7 @@ public final class NodeProcess {
         HttpServer.start(
             new Endpoint(configuration.resolveBindHost(), self.clientEndpoint().port()),
             files.findClientTlsFiles(),
-            connection.threads());
+            NodeThreads.selectForHttp(self.role(), connection.threads()));
     NodeContext node =
         new NodeContext(
             self.toNodeInfo(configuration.topology().clientTls()),
@@ -93,7 +94,7 @@ public final class NodeProcess {
             health);
     serveMonitoring(node);
 
-    Roles roles = new Roles(configuration, node, shutdownOrder::push);
+    Roles roles = new Roles(configuration, node, connection.threads(), shutdownOrder::push);
     roles.startRole(() -> registerNode(node));
     // Requests in flight finish before the role hands its partitions over.
     shutdownOrder.push(http);

@@ -26,6 +26,7 @@ import dev.baton.server.config.Topology;
 import dev.baton.server.console.WebConsole;
 import dev.baton.store.ReplicaHost;
 import dev.baton.store.ReplicaSettings;
+import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.writer.LogClient;
 import dev.baton.writer.WriterHost;
@@ -44,9 +45,15 @@ final class Roles {
   private final NodeConfiguration configuration;
   private final Topology topology;
   private final NodeContext node;
+  private final NetworkThreads rpcThreads;
   private final Consumer<Service> onServiceStart;
 
-  Roles(NodeConfiguration configuration, NodeContext node, Consumer<Service> onServiceStart) {
+  Roles(
+      NodeConfiguration configuration,
+      NodeContext node,
+      NetworkThreads rpcThreads,
+      Consumer<Service> onServiceStart) {
+    this.rpcThreads = rpcThreads;
     this.configuration = configuration;
     this.topology = configuration.topology();
     this.node = node;
@@ -127,7 +134,8 @@ final class Roles {
 
   private void startIngestNode() {
     KeyAuthenticator authenticator = new KeyAuthenticator(node);
-    WriterHost writers = trackService(WriterHost.start(node, openStores()));
+    WriterHost writers =
+        trackService(WriterHost.start(node, rpcThreads.selectProtocolLoop(), openStores()));
     trackService(IngestService.start(node, authenticator, writers.log()));
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
   }

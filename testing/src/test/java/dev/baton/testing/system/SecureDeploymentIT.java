@@ -25,6 +25,7 @@ import dev.baton.server.config.NodeSpecification;
 import dev.baton.server.config.Topology;
 import dev.baton.server.deploy.ClusterDirectory;
 import dev.baton.testing.harness.ProcessCluster;
+import dev.baton.transport.NetworkThreads;
 import dev.baton.verify.Verifier;
 import dev.baton.verify.probe.ProbeListener;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -187,7 +188,11 @@ class SecureDeploymentIT {
 
   private static ClusterConnection openConnection(ClusterCredentials credentials) {
     return ClusterConnection.open(
-        topology.listMetadataEndpoints(), "a", credentials, new SimpleMeterRegistry());
+        topology.listMetadataEndpoints(),
+        "a",
+        credentials,
+        new SimpleMeterRegistry(),
+        new NetworkThreads(1));
   }
 
   private static int readStatus(ClusterFile.Node node, String token, String path) {

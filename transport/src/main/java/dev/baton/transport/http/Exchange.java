@@ -17,6 +17,7 @@ final class Exchange {
   private final ChannelHandlerContext context;
   private final Consumer<HttpResponse> responseWriter;
   private @Nullable BodyReceiver receiver;
+  private @Nullable CharSequence contentType;
   private boolean isRequestEnded;
   private boolean isAnswered;
   private long receivedBytes;
@@ -29,6 +30,7 @@ final class Exchange {
 
   void receiveHead(
       RouteTable routes, String method, String target, RouteTable.HeaderLookup headers) {
+    contentType = headers.findHeader("content-type");
     try {
       receiver = routes.dispatchRequest(method, target, headers, this::sendResponse);
     } catch (RuntimeException e) {
@@ -93,7 +95,7 @@ final class Exchange {
   }
 
   void sendFailure(Throwable failure) {
-    sendResponse(HttpErrors.toJsonResponse(HttpErrors.classifyFailure(failure)));
+    sendResponse(HttpErrors.toResponse(HttpErrors.classifyFailure(failure), contentType));
   }
 
   boolean isRequestEnded() {

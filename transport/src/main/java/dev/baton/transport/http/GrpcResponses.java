@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The responses of unary gRPC calls. */
 public final class GrpcResponses {
@@ -17,8 +18,11 @@ public final class GrpcResponses {
 
   /** Returns whether {@code head} starts a gRPC call. */
   public static boolean isGrpcRequest(RequestHead head) {
-    String contentType = head.header("content-type");
-    return contentType != null && contentType.startsWith(CONTENT_TYPE);
+    return isGrpcContentType(head.header("content-type"));
+  }
+
+  static boolean isGrpcContentType(@Nullable CharSequence contentType) {
+    return contentType != null && contentType.toString().startsWith(CONTENT_TYPE);
   }
 
   /** Returns status OK with a message whose fields all have their default values. */

@@ -5,6 +5,7 @@ import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,13 @@ public final class HttpErrors {
   private static final Logger LOG = LoggerFactory.getLogger(HttpErrors.class);
 
   private HttpErrors() {}
+
+  /** A gRPC client would not retry an error that has only an HTTP status. */
+  static HttpResponse toResponse(HttpException error, @Nullable CharSequence requestContentType) {
+    return GrpcResponses.isGrpcContentType(requestContentType)
+        ? GrpcResponses.createErrorReply(error)
+        : toJsonResponse(error);
+  }
 
   /** Returns the status and message for {@code failure}. An unexpected type is logged. */
   public static HttpException classifyFailure(Throwable failure) {

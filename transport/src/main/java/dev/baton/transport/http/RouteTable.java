@@ -132,10 +132,7 @@ final class RouteTable {
       error =
           new HttpException(405, "path \"%s\" takes %s, not %s".formatted(path, allowed, method));
     }
-    HttpResponse response =
-        GrpcResponses.isGrpcRequest(head)
-            ? GrpcResponses.createErrorReply(error)
-            : HttpErrors.toJsonResponse(error);
+    HttpResponse response = HttpErrors.toResponse(error, head.header("content-type"));
     return error.status() == 405 ? response.withHeader("allow", allowed) : response;
   }
 

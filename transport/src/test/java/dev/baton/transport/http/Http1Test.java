@@ -114,6 +114,10 @@ class Http1Test {
     server = startServer(new HttpTimeouts(300, 2));
     assertThat(exchangeText("POST /echo HTTP/1.1", "Content-Length: 100", ""))
         .startsWith("HTTP/1.1 408");
+    assertThat(
+            exchangeText(
+                "POST /echo HTTP/1.1", "Content-Type: application/grpc", "Content-Length: 100", ""))
+        .contains("grpc-status: 14");
     assertThat(exchangeText("POST /echo HTTP/1.1")).isEmpty();
   }
 
