@@ -196,6 +196,12 @@ final class NaiveEvaluator {
                   .count());
     }
     List<Sample> samples = listSamples(column, events);
+    if (op.equals("SUM")) {
+      return samples.stream()
+          .map(sample -> sample.value().multiply(BigDecimal.valueOf(sample.weight())))
+          .reduce(BigDecimal::add)
+          .orElse(null);
+    }
     return samples.isEmpty()
         ? null
         : (op.equals("MIN") ? samples.getFirst() : samples.getLast()).value();

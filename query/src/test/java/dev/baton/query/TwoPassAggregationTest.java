@@ -95,7 +95,8 @@ final class TwoPassAggregationTest {
         Json.parse(
             """
             {"calculations": [{"op": "SUM", "column": "amount"}, {"op": "COUNT"}], "breakdowns": ["user"],
-             "orders": [], "havings": [], "limit": 20, "start_time": 0, "end_time": 100, "granularity": 10}
+             "orders": [{"op": "SUM", "column": "amount", "order": "descending"}],
+             "havings": [], "limit": 20, "start_time": 0, "end_time": 100, "granularity": 10, "usage_mode": false}
             """
                 .getBytes(UTF_8),
             JsonNode.class);

@@ -123,11 +123,9 @@ public final class RowSelection {
     for (; position <= size - Long.SIZE; position += Long.SIZE) {
       long kept = 0;
       for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+        long word = Buffers.getLong(flags, position + offset) ^ wordInversion;
         // The product's top byte has the lowest bit of each of the word's bytes.
-        kept |=
-            ((Buffers.getLong(flags, position + offset) ^ wordInversion) * 0x0102040810204080L
-                    >>> 56)
-                << offset;
+        kept |= ((word * 0x0102040810204080L) >>> 56) << offset;
       }
       for (; kept != 0; kept &= kept - 1) {
         target[count++] = source[position + Long.numberOfTrailingZeros(kept)];

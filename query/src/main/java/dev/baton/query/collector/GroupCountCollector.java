@@ -68,7 +68,10 @@ final class GroupCountCollector implements Collector {
         counter.selectHeaviest(2 * aggregation.ranking().limit() + SPARE_CANDIDATE_COUNT);
     return new PassResult.NextPass(
         new ShardOperation.CandidateAggregation(
-            aggregation, heaviest.hashes(), heaviest.excludedWeight(), coverage));
+            aggregation,
+            heaviest.hashes().stream().mapToLong(Long::longValue).toArray(),
+            heaviest.excludedWeight(),
+            coverage));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.nio.LongBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -28,7 +29,7 @@ public final class GroupCounter {
    * Truncated hashes in ascending order, and the greatest weight of any other group, or a negative
    * one.
    */
-  public record Selection(long[] hashes, long excludedWeight) {}
+  public record Selection(List<Long> hashes, long excludedWeight) {}
 
   private record WeightedKey(long weight, long key) {}
 
@@ -84,7 +85,7 @@ public final class GroupCounter {
       }
     }
     return new Selection(
-        lightestFirst.stream().mapToLong(WeightedKey::key).sorted().toArray(), threshold.weight());
+        lightestFirst.stream().map(WeightedKey::key).sorted().toList(), threshold.weight());
   }
 
   public byte[] toBytes() {

@@ -35,8 +35,7 @@ final class GroupCounterTest {
                         .thenComparingLong(key -> key)
                         .reversed())
                 .limit(50_000)
-                .mapToLong(key -> key)
                 .sorted()
-                .toArray());
+                .toList());
   }
 }
