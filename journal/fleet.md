@@ -43,11 +43,27 @@ catch-up use idle permits; the three were not measured apart. Direct I/O for ent
 journal group wait gained nothing above the noise.
 
 At 2 million, the active bookies average 1.1 to 1.5 of 2 cores, and reach both in some 5 s samples.
-Ingest machines average 3.8 to 4.8 of 6. We believe that those peaks set the ack p99, but have not
-traced single requests. The generators spread requests evenly, so the slowest ingest machine limits the
+Ingest machines average 3.8 to 4.8 of 6. The generators spread requests evenly, so the slowest ingest machine limits the
 cluster. In the last run above it used 5.5 of 6 cores and held batches for 5 s. We replaced that machine
 before the published runs.
 
 That run's zone loss overloaded the other two zones: probes waited up to 5.4 s, and replicas were over
 30 s behind. The cluster caught up after the load, with a consistent audit, but our timeout ended the
 run before its verification. It also exposed the controller bug in [metadata.md](metadata.md).
+
+## What sets the ack tail
+
+On a new set of machines, 465dddc was verified at 2 million events/s with a worst ack p99 of 1,180 ms, four
+times the earlier median. The stalls of 0.6, 1.5 and 3.1 s looked like TCP's retransmission backoff. That
+guess was wrong: no machine saw more than eight retransmission timeouts in a 5 s sample.
+
+A second run logged the stages of each slow request and each slow append, while a real-time process on every
+core logged the times at which the core did not run. Garbage collection on the ack path and stopped cores
+explained nothing. Nearly every request over 200 ms waited for its append, and 1,832 of the 2,078 slow appends
+of the worst 5 s went to one ensemble. Its bookies used 1.4 to 1.5 of their 2 cores, and their hosts took
+another 0.35. A quarter of a bookie's CPU went to `write()` into new page cache.
+
+The same run found a feedback loop. A job node on a starved machine fell behind during the switch, its live heap
+grew from 0.5 to 1.9 GB, and garbage collection then took 27% of its CPU. Job lag passed 30 s, and the switch took
+54 s. A profiler was attached to that node at the time, which may have started the lag. We ended the run before
+its verification.
