@@ -9,6 +9,7 @@ import dev.baton.ingest.decode.*;
 import dev.baton.jobs.rule.*;
 import dev.baton.jobs.state.*;
 import dev.baton.jobs.worker.DeltaAccumulator;
+import dev.baton.jobs.worker.ResultBudget;
 import dev.baton.log.*;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.scan.RowSelection;
@@ -29,7 +30,7 @@ public class JobCost {
     JobState state = new JobState(JobState.Snapshot.EMPTY);
     state.applyRecord(new JobRecord.Tick(START_MS, 0, List.of()), START_MS);
     state.applyRecord(new JobRecord.RuleChanges(createGroups(model)), START_MS);
-    DeltaAccumulator accumulator = new DeltaAccumulator(state.plans(), new RowSelection());
+    DeltaAccumulator accumulator = new DeltaAccumulator(state.plans(), new RowSelection(), new ResultBudget());
     long workerNs = 0, stateNs = 0, maxStateNs = 0, byteCount = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {

@@ -9,6 +9,7 @@ import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.worker.DeltaAccumulator;
 import dev.baton.jobs.worker.PartitionWorker;
+import dev.baton.jobs.worker.ResultBudget;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.scan.RowSelection;
 import java.util.List;
@@ -33,6 +34,7 @@ final class WorkerPool {
   private final Consumer<Throwable> onReadFailure;
   private final SortedMap<Integer, PartitionWorker> workers = new TreeMap<>();
   private final List<RowSelection> rowsByLoop;
+  private final ResultBudget budget = new ResultBudget();
   private final RepeatedStep commitStep;
   private int startedWorkerCount;
 
@@ -102,7 +104,7 @@ final class WorkerPool {
         partition,
         context.workerLoops().get(loopIndex),
         context.log(),
-        new DeltaAccumulator(follower.state().plans(), rowsByLoop.get(loopIndex)),
+        new DeltaAccumulator(follower.state().plans(), rowsByLoop.get(loopIndex), budget),
         new SplittableRandom(context.random().nextLong()),
         onReadFailure);
   }

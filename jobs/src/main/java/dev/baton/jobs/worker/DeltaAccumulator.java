@@ -18,17 +18,22 @@ public final class DeltaAccumulator {
 
   private final Map<Integer, MeasurementPlan> plansByEnvironmentId;
   private final RowSelection rows;
+  private final ResultBudget budget;
 
   /** The tallies of {@link #currentSecond}. Earlier ones are in {@link #encodedDeltas}. */
   private final Map<MeasurementPlan, Tally[]> talliesByPlan = new LinkedHashMap<>();
 
   private ByteArrayOutputStream encodedDeltas = new ByteArrayOutputStream();
   private long currentSecond;
+  private int unreleasedDrainedBytes;
+  private int lastDrainedBytes;
 
   /** {@code rows} is scratch space, which the accumulators of one thread share. */
-  public DeltaAccumulator(Map<Integer, MeasurementPlan> plansByEnvironmentId, RowSelection rows) {
+  public DeltaAccumulator(
+      Map<Integer, MeasurementPlan> plansByEnvironmentId, RowSelection rows, ResultBudget budget) {
     this.plansByEnvironmentId = plansByEnvironmentId;
     this.rows = rows;
+    this.budget = budget;
   }
 
   /**
@@ -49,25 +54,42 @@ public final class DeltaAccumulator {
     }
   }
 
-  /** Returns whether the results should be drained before more batches are added. */
+  /** Returns whether more batches must wait for a commit, of this worker or of others. */
   boolean isFull() {
-    return encodedDeltas.size() >= MAX_ENCODED_BYTES;
+    return encodedDeltas.size() >= MAX_ENCODED_BYTES
+        || !budget.hasSpace(Math.max(encodedDeltas.size(), lastDrainedBytes));
   }
 
-  /** Returns the encoded results, and clears them. */
+  /**
+   * Returns the encoded results, and clears them. They use the budget until {@link
+   * #releaseDrainedDeltas}.
+   */
   public byte[] drainDeltas() {
     encodeTallies();
     byte[] deltas = encodedDeltas.toByteArray();
-    clear();
+    encodedDeltas = new ByteArrayOutputStream();
+    unreleasedDrainedBytes += deltas.length;
+    if (deltas.length > 0) {
+      lastDrainedBytes = deltas.length;
+    }
     return deltas;
   }
 
-  void clear() {
-    talliesByPlan.clear();
-    encodedDeltas = new ByteArrayOutputStream();
+  void releaseDrainedDeltas() {
+    budget.releaseBytes(unreleasedDrainedBytes);
+    unreleasedDrainedBytes = 0;
   }
 
-  private void encodeTallies() {
+  void clear() {
+    var _ = drainDeltas();
+    releaseDrainedDeltas();
+  }
+
+  /** Ends a series of batches. Decoded tallies are several times larger, and outside the budget. */
+  void encodeTallies() {
+    if (talliesByPlan.isEmpty()) {
+      return;
+    }
     List<Deltas.Delta> deltas = new ArrayList<>();
     talliesByPlan.forEach((plan, tallies) -> {
       for (int index = 0; index < tallies.length; index++) {
@@ -77,7 +99,9 @@ public final class DeltaAccumulator {
         }
       }
     });
-    encodedDeltas.writeBytes(Deltas.encodeDeltas(deltas));
+    byte[] encoded = Deltas.encodeDeltas(deltas);
+    budget.acquireBytes(encoded.length);
+    encodedDeltas.writeBytes(encoded);
     talliesByPlan.clear();
   }
 }

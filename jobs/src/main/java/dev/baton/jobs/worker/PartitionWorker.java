@@ -10,7 +10,9 @@ import dev.baton.log.EpochBoundary;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
+import dev.baton.log.RunningChecksum;
 import dev.baton.metadata.registry.PartitionProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +28,8 @@ import org.jspecify.annotations.Nullable;
  * methods are thread-safe; the rest is confined to {@code loop}.
  */
 public final class PartitionWorker implements Service {
-  /** At the tail, fewer and larger reads cost less CPU. */
-  private static final long TAIL_READ_INTERVAL_MS = 200;
-
-  private static final int MAX_TAIL_READ_BYTES = 256 << 10;
-
-  /**
-   * Reading pauses this long after the last commit, which bounds memory while the system partition
-   * is unavailable.
-   */
-  private static final long MAX_UNCOMMITTED_MS = 5_000;
+  /** A worker that is fresher than this does not read: fewer and larger reads cost less CPU. */
+  private static final long READ_INTERVAL_MS = 500;
 
   /**
    * The end of the last counted commit, and the monotonic time before which all acked events are
@@ -63,7 +57,7 @@ public final class PartitionWorker implements Service {
   private Checkpoint checkpoint = Checkpoint.START;
   private @Nullable PartitionCursor cursor;
   private @Nullable Outstanding outstanding;
-  private long lastCommitMs;
+
   private volatile long freshAsOfMs = ReadResult.NEVER_FRESH;
   private volatile Counted counted = new Counted(Checkpoint.START, ReadResult.NEVER_FRESH);
 
@@ -117,14 +111,17 @@ public final class PartitionWorker implements Service {
 
   @Override
   public void close() {
-    loop.execute(this::closeCursor);
+    loop.execute(() -> {
+      closeCursor();
+      accumulator.clear();
+    });
   }
 
   private Optional<Commit> selectCommit(CountedPrefix prefix, Horizon horizon) {
     if (outstanding != null && prefix.lastCommitId() == outstanding.commit().previousId()) {
       return Optional.of(outstanding.commit());
     }
-    lastCommitMs = loop.monotonicMs();
+
     if (cursor == null || prefix.lastCommitId() != base.lastCommitId()) {
       rewindTo(prefix);
       return Optional.empty();
@@ -132,6 +129,7 @@ public final class PartitionWorker implements Service {
     if (outstanding != null) {
       counted = new Counted(prefix.progress().checkpoint(), outstanding.freshAsOfMs());
       outstanding = null;
+      accumulator.releaseDrainedDeltas();
     }
     return createCommit(base.horizon().advanceTo(horizon));
   }
@@ -155,7 +153,6 @@ public final class PartitionWorker implements Service {
   }
 
   private void rewindTo(CountedPrefix prefix) {
-    closeCursor();
     accumulator.clear();
     boundaries.clear();
     outstanding = null;
@@ -163,6 +160,11 @@ public final class PartitionWorker implements Service {
     checkpoint = prefix.progress().checkpoint();
     freshAsOfMs = ReadResult.NEVER_FRESH;
     counted = new Counted(checkpoint, counted.freshAsOfMs());
+    reopenCursor();
+  }
+
+  private void reopenCursor() {
+    closeCursor();
     cursor = log.openCursor(partition, checkpoint);
     readNext(cursor);
   }
@@ -171,8 +173,10 @@ public final class PartitionWorker implements Service {
     if (!source.equals(cursor)) {
       return;
     }
-    if (loop.monotonicMs() - lastCommitMs > MAX_UNCOMMITTED_MS || accumulator.isFull()) {
-      loop.schedule(TAIL_READ_INTERVAL_MS, () -> readNext(source));
+    if (accumulator.isFull()) {
+      // The random delay gives all waiting workers the same chance of the budget that a commit
+      // releases.
+      loop.schedule(1 + random.nextLong(READ_INTERVAL_MS), () -> readNext(source));
       return;
     }
     loop.onCompletion(
@@ -190,19 +194,46 @@ public final class PartitionWorker implements Service {
   }
 
   private void applyRead(PartitionCursor source, ReadResult result) {
-    long byteCount = 0;
-    for (LoggedBatch batch : result.batches()) {
-      accumulator.addBatch(batch, base.horizon().ruleSetVersion());
-      byteCount += batch.batch().payload().length;
+    List<LoggedBatch> added = addBatches(result.batches());
+    accumulator.encodeTallies();
+    if (added.size() < result.batches().size()) {
+      // The rest is read again, because retaining it for every partition would take too much
+      // memory.
+      added.forEach(this::advanceCheckpoint);
+      result.boundaries().stream()
+          .filter(boundary -> boundary.epoch() < checkpoint.position().epoch())
+          .forEach(boundaries::add);
+      reopenCursor();
+      return;
     }
     boundaries.addAll(result.boundaries());
     checkpoint = result.checkpoint();
-    freshAsOfMs = result.freshAsOfMs();
-    boolean isAtTail =
-        byteCount > 0
-            && byteCount < MAX_TAIL_READ_BYTES
-            && loop.monotonicMs() - freshAsOfMs < MAX_UNCOMMITTED_MS / 2;
-    loop.schedule(isAtTail ? TAIL_READ_INTERVAL_MS : 0, () -> readNext(source));
+    if (result.freshAsOfMs() > freshAsOfMs) {
+      freshAsOfMs = result.freshAsOfMs();
+    }
+    loop.schedule(
+        Math.max(0, freshAsOfMs + READ_INTERVAL_MS - loop.monotonicMs()), () -> readNext(source));
+  }
+
+  /** Adds whole records until the accumulator is full, and returns their batches. */
+  private List<LoggedBatch> addBatches(List<LoggedBatch> batches) {
+    for (int index = 0; index < batches.size(); index++) {
+      boolean startsRecord =
+          index == 0 || !batches.get(index).position().equals(batches.get(index - 1).position());
+      if (startsRecord && accumulator.isFull()) {
+        return batches.subList(0, index);
+      }
+      accumulator.addBatch(batches.get(index), base.horizon().ruleSetVersion());
+    }
+    return batches;
+  }
+
+  private void advanceCheckpoint(LoggedBatch logged) {
+    checkpoint =
+        new Checkpoint(
+            new Position(logged.position().epoch(), logged.position().offset() + 1),
+            logged.firstSequence() + logged.batch().eventCount(),
+            RunningChecksum.extendChecksum(checkpoint.checksum(), logged.batch()));
   }
 
   private void closeCursor() {
