@@ -18,6 +18,13 @@
     <dependency>
       <groupId>org.apache.bookkeeper</groupId>
       <artifactId>bookkeeper-server</artifactId>
+      <exclusions>
+        <!-- Only BookKeeper's own storage uses it. -->
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.baton</groupId>
@@ -54,8 +61,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A dozen bookies share the JVM, and each sizes its off-heap caches by the heap. -->
-          <argLine>-Xmx768m -XX:MaxDirectMemorySize=3g @${maven.multiModuleProjectDirectory}/bin/jvm.options</argLine>
+          <!-- A dozen bookies share the JVM. -->
+          <argLine>-Xmx2g -XX:MaxDirectMemorySize=2g @${maven.multiModuleProjectDirectory}/bin/jvm.options</argLine>
         </configuration>
       </plugin>
     </plugins>

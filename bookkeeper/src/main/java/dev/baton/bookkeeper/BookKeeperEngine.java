@@ -3,6 +3,7 @@ package dev.baton.bookkeeper;
 import dev.baton.bookkeeper.client.LedgerStore;
 import dev.baton.bookkeeper.server.BookieSupervisor;
 import dev.baton.bookkeeper.server.DiskSpace;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Service;
 import dev.baton.log.segment.CloseSafeSegmentStore;
 import dev.baton.log.segment.SegmentStore;
@@ -26,6 +27,9 @@ public final class BookKeeperEngine implements LogEngine {
 
   @Override
   public Service startServer(LogServerSettings settings, NodeContext node) {
-    return BookieSupervisor.start(settings, node, DiskSpace.ofDirectory(node.dataDirectory()));
+    int bufferBytes =
+        Math.clamp(Runtime.getRuntime().maxMemory() / 4, EntryStore.MIN_BUFFER_BYTES, 1 << 30);
+    return BookieSupervisor.start(
+        settings, node, DiskSpace.ofDirectory(node.dataDirectory()), bufferBytes);
   }
 }

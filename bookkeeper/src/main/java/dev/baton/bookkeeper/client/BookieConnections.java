@@ -49,6 +49,11 @@ public final class BookieConnections implements Service {
   /** The reply of a bookie that lacks an entry, but may have had it. Recovery does not count it. */
   private static final int LIMBO_CODE = Code.UnauthorizedAccessException;
 
+  /**
+   * So few entries before a known end are probably in memory, and skip the bookie's disk threads.
+   */
+  private static final int MAX_TAIL_READ_COUNT = 32;
+
   private final BookieDirectory directory;
   private final BookKeeper client;
   private final BatchReadClient batchReads;
@@ -100,7 +105,9 @@ public final class BookieConnections implements Service {
                 List::of,
                 () -> copyEntries(buffers, ledgerId, fromOffset)),
         null,
-        BookieProtocol.FLAG_NONE,
+        maxCount <= MAX_TAIL_READ_COUNT
+            ? BookieProtocol.FLAG_HIGH_PRIORITY
+            : BookieProtocol.FLAG_NONE,
         null,
         false,
         Runnable::run);
@@ -163,6 +170,10 @@ public final class BookieConnections implements Service {
     return directory.listServers();
   }
 
+  /**
+   * Must not ask for a real entry by its ID: V2 matches replies by ledger and entry alone, so the
+   * reply could answer a recovery's fencing read.
+   */
   private <T> CompletableFuture<Optional<T>> readEntry(
       String bookie, long ledgerId, long entryId, Function<ByteBuf, T> decoder) {
     CompletableFuture<Optional<T>> result = new CompletableFuture<>();
@@ -181,7 +192,7 @@ public final class BookieConnections implements Service {
                     Optional::empty,
                     () -> Optional.of(decoder.apply(buffer))),
             null,
-            BookieProtocol.FLAG_NONE);
+            BookieProtocol.FLAG_HIGH_PRIORITY);
     return result;
   }
 
@@ -208,7 +219,15 @@ public final class BookieConnections implements Service {
       ByteBufList buffers, long ledgerId, long fromOffset) {
     List<StoredEntry> entries = new ArrayList<>(buffers.size());
     for (int index = 0; index < buffers.size(); index++) {
-      StoredEntry entry = StoredEntry.copyOf(buffers.getBuffer(index));
+      StoredEntry entry;
+      try {
+        entry = StoredEntry.copyOf(buffers.getBuffer(index));
+      } catch (CorruptDataException e) {
+        if (entries.isEmpty()) {
+          throw e;
+        }
+        break;
+      }
       if (entry.ledgerId() != ledgerId || entry.offset() != fromOffset + index) {
         throw new CorruptDataException(
             "expected entry %d of ledger %d, but got entry %d of ledger %d"
@@ -222,6 +241,7 @@ public final class BookieConnections implements Service {
   private static ClientConfiguration createConfiguration() {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
     ClientConfiguration configuration = new ClientConfiguration();
+    configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
     configuration.setUseV2WireProtocol(true).setNumIOThreads(threadCount).setNumWorkerThreads(1);
     // One failed bookie changes nothing: the other two confirm, and it repairs itself later.
     configuration.setEnsemblePlacementPolicy(ZonePlacement.class).setDelayEnsembleChange(true);

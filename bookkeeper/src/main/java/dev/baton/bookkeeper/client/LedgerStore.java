@@ -21,6 +21,9 @@ import org.apache.bookkeeper.common.concurrent.FutureUtils;
 
 /** A BookKeeper log cluster, with one ledger per segment. */
 public final class LedgerStore implements SegmentStore {
+  /** Trim offsets are rounded down to a multiple of this, which saves metadata writes. */
+  private static final int TRIM_STEP = 128;
+
   private final LogCluster logCluster;
   private final LedgerTable ledgers;
   private final BookieConnections connections;
@@ -92,10 +95,10 @@ public final class LedgerStore implements SegmentStore {
 
   @Override
   public CompletableFuture<Void> trimSegment(SegmentId id, long offset) {
-    long sliceStart = offset - offset % LedgerRecord.SLICE_ENTRY_COUNT;
-    return sliceStart == 0
+    long trimOffset = offset - offset % TRIM_STEP;
+    return trimOffset == 0
         ? FutureUtils.Void()
-        : ledgers.trimLedger(LedgerRecord.toLedgerId(id), sliceStart);
+        : ledgers.trimLedger(LedgerRecord.toLedgerId(id), trimOffset);
   }
 
   @Override

@@ -7,36 +7,50 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * An entry as a bookie stores it.
+ * An entry as a bookie stores it. The static methods read one from a buffer's readable bytes.
  *
  * @param header ledger ID, entry ID, last confirmed entry ID and ledger length as 64-bit integers,
  *     then a CRC-32C of those and of the payload
  */
 public record StoredEntry(byte[] header, byte[] payload) {
-  public static final int ENTRY_ID_INDEX = 8;
-  public static final int LAST_CONFIRMED_INDEX = 16;
+  private static final int ENTRY_ID_INDEX = 8;
+  private static final int LAST_CONFIRMED_INDEX = 16;
   private static final int CHECKSUM_INDEX = 32;
   private static final int HEADER_BYTES = CHECKSUM_INDEX + Integer.BYTES;
 
-  /** Copies the readable bytes of {@code buffer}, or throws {@link CorruptDataException}. */
-  public static StoredEntry copyOf(ByteBuf buffer) {
-    if (buffer.readableBytes() < HEADER_BYTES) {
+  /** Copies {@code entry}, or throws {@link CorruptDataException}. */
+  public static StoredEntry copyOf(ByteBuf entry) {
+    if (!isIntact(entry)) {
       throw new CorruptDataException(
-          "an entry of " + buffer.readableBytes() + " bytes has no complete header");
+          "an entry of " + entry.readableBytes() + " bytes fails its checksum");
     }
-    byte[] header = ByteBufUtil.getBytes(buffer, buffer.readerIndex(), HEADER_BYTES);
-    byte[] payload =
+    return new StoredEntry(
+        ByteBufUtil.getBytes(entry, entry.readerIndex(), HEADER_BYTES),
         ByteBufUtil.getBytes(
-            buffer, buffer.readerIndex() + HEADER_BYTES, buffer.readableBytes() - HEADER_BYTES);
-    StoredEntry entry = new StoredEntry(header, payload);
-    CRC32C checksum = new CRC32C();
-    checksum.update(header, 0, CHECKSUM_INDEX);
-    checksum.update(payload);
-    if ((int) checksum.getValue() != ByteBuffer.wrap(header).getInt(CHECKSUM_INDEX)) {
-      throw new CorruptDataException(
-          "entry " + entry.offset() + " of ledger " + entry.ledgerId() + " fails its checksum");
+            entry, entry.readerIndex() + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES));
+  }
+
+  public static boolean isIntact(ByteBuf entry) {
+    if (entry.readableBytes() < HEADER_BYTES) {
+      return false;
     }
-    return entry;
+    int start = entry.readerIndex();
+    CRC32C checksum = new CRC32C();
+    checksum.update(entry.nioBuffer(start, CHECKSUM_INDEX));
+    checksum.update(entry.nioBuffer(start + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES));
+    return (int) checksum.getValue() == entry.getInt(start + CHECKSUM_INDEX);
+  }
+
+  public static long getLedgerId(ByteBuf entry) {
+    return entry.getLong(entry.readerIndex());
+  }
+
+  public static long getOffset(ByteBuf entry) {
+    return entry.getLong(entry.readerIndex() + ENTRY_ID_INDEX);
+  }
+
+  public static long getConfirmedEnd(ByteBuf entry) {
+    return entry.getLong(entry.readerIndex() + LAST_CONFIRMED_INDEX) + 1;
   }
 
   public long ledgerId() {

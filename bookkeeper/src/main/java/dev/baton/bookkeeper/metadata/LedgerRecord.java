@@ -29,9 +29,6 @@ public record LedgerRecord(
   public static final int COPY_COUNT = 3;
   public static final int ACK_QUORUM = 2;
 
-  /** Bookies discard a ledger's entries in aligned slices of this many. */
-  public static final int SLICE_ENTRY_COUNT = 128;
-
   /** Returns the table of the ledgers of {@code logCluster}, keyed by {@link #toKey}. */
   public static Table<LedgerRecord> getTable(String logCluster) {
     return new Table<>("ledgers-" + logCluster, LedgerRecord.class, 0);

@@ -22,18 +22,21 @@ public final class BookieSupervisor implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
   private static final long CHECK_INTERVAL_MS = 200;
 
-  private static final long START_SPACE_BYTES = (BookieSettings.WRITE_CACHE_MIB + 96L) << 20;
+  private static final long START_SPACE_BYTES = 96 << 20;
 
   private final LogServerSettings settings;
   private final NodeContext node;
   private final DiskSpace diskSpace;
+  private final int bufferBytes;
   private final ScheduledExecutorService checker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("bookie-supervisor").daemon().factory());
   private volatile EmbeddedBookie bookie;
   private volatile boolean isStopped;
 
-  private BookieSupervisor(LogServerSettings settings, NodeContext node, DiskSpace diskSpace) {
+  private BookieSupervisor(
+      LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
+    this.bufferBytes = bufferBytes;
     this.settings = settings;
     this.node = node;
     this.diskSpace = diskSpace;
@@ -41,10 +44,14 @@ public final class BookieSupervisor implements Service {
     bookie = LogServerStartup.retryUntilAvailable(this::startBookie);
   }
 
-  /** Blocks until the bookie listens, which needs the controllers. */
+  /**
+   * Blocks until the bookie listens, which needs the controllers.
+   *
+   * @param bufferBytes the heap to use for the latest entries
+   */
   public static BookieSupervisor start(
-      LogServerSettings settings, NodeContext node, DiskSpace diskSpace) {
-    BookieSupervisor supervisor = new BookieSupervisor(settings, node, diskSpace);
+      LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
+    BookieSupervisor supervisor = new BookieSupervisor(settings, node, diskSpace, bufferBytes);
     supervisor.checker.scheduleWithFixedDelay(
         supervisor::checkBookie, 0, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     node.health().addReadinessCheck(supervisor::listProblems);
@@ -68,7 +75,7 @@ public final class BookieSupervisor implements Service {
     if (diskSpace.getFreeBytes() < START_SPACE_BYTES) {
       throw new UnavailableException("the disk of " + node.dataDirectory() + " is full");
     }
-    return new EmbeddedBookie(settings, node, diskSpace);
+    return new EmbeddedBookie(settings, node, diskSpace, bufferBytes);
   }
 
   private void stopBookie() {

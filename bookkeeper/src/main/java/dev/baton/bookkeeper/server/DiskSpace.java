@@ -22,12 +22,10 @@ public final class DiskSpace {
     this.reserveBytes = reserveBytes;
   }
 
-  /** Reserves room to flush the write cache, to compact, and to recover ledgers. */
+  /** Reserves room for the appends in flight, to compact, and to recover ledgers. */
   public static DiskSpace ofDirectory(Path directory) {
     File file = directory.toFile();
-    return new DiskSpace(
-        file::getUsableSpace,
-        Math.min(file.getTotalSpace() / 4, (BookieSettings.WRITE_CACHE_MIB + 256L) << 20));
+    return new DiskSpace(file::getUsableSpace, Math.min(file.getTotalSpace() / 4, 384 << 20));
   }
 
   /**

@@ -5,10 +5,12 @@ import dev.baton.bookkeeper.metadata.BookieList;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Futures;
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
@@ -25,19 +27,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.replication.ReplicationException;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.zookeeper.KeeperException;
-import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a bookie, from its journal replay to its shutdown, with its background tasks. */
+/**
+ * One run of a bookie, from the loading of its journal to its shutdown, with its background tasks.
+ */
 final class EmbeddedBookie implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBookie.class);
 
@@ -51,20 +52,24 @@ final class EmbeddedBookie implements Service {
   private final DiskSpace diskSpace;
   private final DiskTrust disk;
   private final LedgerGuard guard;
-  private final SlicedLedgerStorage storage = new SlicedLedgerStorage();
+  private final EntryStore storage;
   private final BookieConnections peers;
   private final GuardedBookie bookie;
   private final LedgerRepairer repairer;
   private final BookieServer server;
   private final ScheduledExecutorService tasks =
       Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().name("bookie-task-", 0).daemon().factory());
+          5, Thread.ofPlatform().name("bookie-task-", 0).daemon().factory());
+
+  /** The number of added entries before the counter last advanced. */
+  private volatile long countedEntryCount = -1;
 
   /**
    * Blocks until the bookie listens. Throws {@link UnavailableException}, with nothing started, if
    * the controllers are down.
    */
-  EmbeddedBookie(LogServerSettings settings, NodeContext node, DiskSpace diskSpace) {
+  EmbeddedBookie(
+      LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
     this.name = node.self().name();
     this.diskSpace = diskSpace;
     ClusterAccess cluster = node.cluster();
@@ -74,34 +79,23 @@ final class EmbeddedBookie implements Service {
     publishServers(settings, cluster.metadata());
     try {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
-      // By default, each killed process leaves a copy of this library in /tmp.
-      NativeLibraryLoader.getInstance().loadLibrary(node.dataDirectory().toString());
+
       disk = new DiskTrust(node);
       guard = new LedgerGuard(table, name);
       peers = new BookieConnections(settings.logCluster(), cluster);
-      LedgerDirsManager directories = BookieSettings.createDirectoryManager(configuration);
-      storage.initialize(
-          configuration,
-          null,
-          directories,
-          directories,
-          NullStatsLogger.INSTANCE,
-          ByteBufAllocator.DEFAULT);
-      bookie =
-          new GuardedBookie(configuration, storage, directories, guard, diskSpace, this::getStatus);
+      storage = new EntryStore(node.dataDirectory().resolve("bookie/journal"), bufferBytes);
+      bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus);
       repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, disk, peers);
       server =
           new BookieServer(
-              configuration,
-              bookie,
-              NullStatsLogger.INSTANCE,
-              ByteBufAllocator.DEFAULT,
-              new UncleanShutdownDetectionImpl(directories));
+              configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);
       server.start();
-      if (!server.isRunning()) {
-        throw new IOException(
-            "its journal cannot be replayed; empty the data directory, and it will copy from its peers");
-      }
+
+    } catch (CorruptDataException e) {
+      throw new IllegalStateException(
+          "cannot start log server %s: %s; empty the data directory, and it will copy from its peers"
+              .formatted(name, e.getMessage()),
+          e);
     } catch (IOException
         | BookieException
         | InterruptedException
@@ -118,6 +112,8 @@ final class EmbeddedBookie implements Service {
     scheduleTask("repair", repairer::repairLedgers);
     scheduleTask(
         "garbage collection", new LedgerCollector(table, ledgers, storage, guard)::collectGarbage);
+    scheduleTask(
+        "file maintenance", () -> storage.maintainFiles(ThreadEventLoop.readMonotonicMs()));
   }
 
   boolean isRunning() {
@@ -141,10 +137,11 @@ final class EmbeddedBookie implements Service {
   @Override
   public void close() {
     bookie.refuseWrites();
-    // The tasks use RocksDB, which must not be closed under them.
+
     tasks.shutdownNow();
     tasks.close();
     server.shutdown();
+    storage.close();
 
     peers.close();
     runTask("clean stop", this::recordStop);
@@ -174,14 +171,20 @@ final class EmbeddedBookie implements Service {
                 list.orElse(BookieList.EMPTY).withServers(settings.servers(), members::contains)));
   }
 
+  /** An idle bookie leaves its counter alone, because a copy of its disk would lack nothing. */
   private void advanceCounter() throws IOException {
+
     if (guard.listLimbo().isEmpty()) {
       if (disk.isStale()) {
         LOG.info("Restored the open segments of {}", name);
       }
       disk.markRestored();
     }
-    disk.advanceCount();
+    long entryCount = storage.getAddedEntryCount();
+    if (!disk.isStale() && entryCount != countedEntryCount) {
+      disk.advanceCount();
+      countedEntryCount = entryCount;
+    }
   }
 
   private void scheduleTask(String taskName, Task task) {

@@ -1,37 +1,61 @@
 package dev.baton.bookkeeper.server;
 
-import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.BookieStatus;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.BookieImpl;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LedgerStorage;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 
-/** BookKeeper's bookie behind a {@link LedgerGuard} and a check of free disk space. */
-final class GuardedBookie extends BookieImpl {
+/**
+ * Serves BookKeeper's requests from an {@link EntryStore}, behind a {@link LedgerGuard} and a check
+ * of free disk space. Its monitor orders each fence with the adds: an add either is readable when
+ * the fence returns, or is refused.
+ */
+final class GuardedBookie extends AbstractBookie {
   private static final int MAX_DEFERRED_BYTES = 64 << 20;
 
+  /** An add whose reply goes to {@code connection}. It owns a reference to {@code entry}. */
+  private record Add(
+      ByteBuf entry,
+      long ledgerId,
+      long offset,
+      WriteCallback callback,
+      BookieRequestHandler connection) {
+    Add(ByteBuf entry, WriteCallback callback, Object context) {
+      this(
+          entry,
+          StoredEntry.getLedgerId(entry),
+          StoredEntry.getOffset(entry),
+          callback,
+          (BookieRequestHandler) context);
+    }
+
+    /** The replies of one fsync queue up on the network thread, and so share one packet. */
+    void sendReply(int code) {
+      connection
+          .ctx()
+          .executor()
+          .execute(() -> {
+            callback.writeComplete(code, ledgerId, offset, null, connection);
+            connection.flushPendingResponse();
+          });
+    }
+  }
+
+  private final EntryStore store;
   private final LedgerGuard guard;
   private final DiskSpace diskSpace;
   private final Supplier<BookieStatus> status;
@@ -39,45 +63,14 @@ final class GuardedBookie extends BookieImpl {
   private final ExecutorService deferredAdds =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("bookie-admission").daemon().factory());
-
   private volatile boolean isStopping;
 
   GuardedBookie(
-      ServerConfiguration configuration,
-      LedgerStorage storage,
-      LedgerDirsManager directories,
-      LedgerGuard guard,
-      DiskSpace diskSpace,
-      Supplier<BookieStatus> status)
-      throws IOException, InterruptedException, BookieException {
-    super(
-        configuration,
-        null,
-        storage,
-        directories.getDiskChecker(),
-        directories,
-        directories,
-        NullStatsLogger.INSTANCE,
-        ByteBufAllocator.DEFAULT,
-        BookieServiceInfo.NO_INFO);
+      EntryStore store, LedgerGuard guard, DiskSpace diskSpace, Supplier<BookieStatus> status) {
+    this.store = store;
     this.guard = guard;
     this.diskSpace = diskSpace;
     this.status = status;
-  }
-
-  /**
-   * Returns false: one read-only reply makes a client close its ledger, whereas it tolerates a
-   * rejection.
-   */
-  @Override
-  public boolean isReadOnly() {
-    return false;
-  }
-
-  /** The journal's exit triggers a second shutdown, which must find the bookie stopped. */
-  @Override
-  public boolean isRunning() {
-    return super.isRunning() && !getStateManager().isShuttingDown();
   }
 
   @Override
@@ -87,19 +80,37 @@ final class GuardedBookie extends BookieImpl {
       WriteCallback callback,
       Object context,
       byte[] masterKey)
-      throws IOException, BookieException, InterruptedException {
-    CompletableFuture<Boolean> admission = guard.admitLedger(entry.getLong(entry.readerIndex()));
-    boolean isAdmitted = admission.state() == Future.State.SUCCESS && admission.resultNow();
-    if (!isWritable() || !(isAdmitted || deferredBytes.tryAcquire(entry.readableBytes()))) {
+      throws BookieException {
+    Add add = new Add(entry, callback, context);
+    int byteCount = entry.readableBytes();
+    CompletableFuture<Boolean> admission = guard.admitLedger(add.ledgerId());
+    boolean isDecided = admission.isDone();
+    if (!isWritable() || !(isDecided || deferredBytes.tryAcquire(byteCount))) {
       entry.release();
       throw new BookieException.OperationRejectedException();
     }
-    if (isAdmitted) {
-      super.addEntry(entry, ackBeforeSync, callback, context, masterKey);
+    if (isDecided) {
+      storeIfAdmitted(add, admission);
     } else {
       admission.whenCompleteAsync(
-          (_, _) -> addDeferredEntry(admission, entry, callback, context, masterKey), deferredAdds);
+          (_, _) -> {
+            deferredBytes.release(byteCount);
+            storeIfAdmitted(add, admission);
+          },
+          deferredAdds);
     }
+  }
+
+  @Override
+  public void recoveryAddEntry(
+      ByteBuf entry, WriteCallback callback, Object context, byte[] masterKey) {
+    storeAndReply(new Add(entry, callback, context));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Boolean> fenceLedger(long ledgerId, byte[] masterKey) {
+    guard.fenceLedger(ledgerId);
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
@@ -107,17 +118,31 @@ final class GuardedBookie extends BookieImpl {
     if (ledgerId == BookieStatus.LEDGER_ID) {
       return Unpooled.wrappedBuffer(Json.toBytes(status.get()));
     }
-    boolean wasInLimbo = guard.isInLimbo(ledgerId, entryId);
-    try {
-      return super.readEntry(ledgerId, entryId);
-    } catch (NoLedgerException | NoEntryException absent) {
-      // A last entry that is too low is harmless: recovery only starts to read earlier.
-      if (wasInLimbo && entryId != BookieProtocol.LAST_ADD_CONFIRMED) {
-        // DataUnknownException would fit, but a V2 client closes its connection on that code.
-        throw new BookieException.BookieUnauthorizedAccessException();
-      }
-      throw absent;
+    boolean isLastEntry = entryId == BookieProtocol.LAST_ADD_CONFIRMED;
+    // A last entry that is too low is harmless: recovery only starts to read earlier.
+    boolean wasInLimbo = !isLastEntry && guard.isInLimbo(ledgerId, entryId);
+    ByteBuf entry =
+        store.readEntry(ledgerId, isLastEntry ? store.getLastOffset(ledgerId) : entryId);
+    if (entry != null) {
+      return entry;
     }
+    if (wasInLimbo) {
+      // DataUnknownException would fit, but a V2 client closes its connection on that code.
+      throw new BookieException.BookieUnauthorizedAccessException();
+    }
+    throw new NoEntryException(ledgerId, entryId);
+  }
+
+  /** A thread of BookKeeper's server keeps this bookie reachable until this returns false. */
+  @Override
+  public boolean isRunning() {
+    return !deferredAdds.isShutdown();
+  }
+
+  @Override
+  public int shutdown() {
+    deferredAdds.close();
+    return getExitCode();
   }
 
   boolean isWritable() {
@@ -131,54 +156,35 @@ final class GuardedBookie extends BookieImpl {
   /**
    * Stores a peer's copy of an entry, even in a fenced ledger, and completes once it is fsynced.
    */
-  CompletableFuture<Integer> restoreEntry(StoredEntry entry) {
-    CompletableFuture<Integer> result = new CompletableFuture<>();
-    try {
-      recoveryAddEntry(
-          Unpooled.copiedBuffer(entry.header(), entry.payload()),
-          (code, _, _, _, _) -> result.complete(code),
-          null,
-          getLedgerStorage().readMasterKey(entry.ledgerId()));
-    } catch (IOException | BookieException | InterruptedException e) {
-      result.completeExceptionally(
-          new UnavailableException(
-              "cannot store entry " + entry.offset() + " of ledger " + entry.ledgerId(), e));
+  CompletableFuture<Void> restoreEntry(StoredEntry entry) {
+    return storeEntry(Unpooled.wrappedBuffer(entry.header(), entry.payload()));
+  }
+
+  private synchronized void storeIfAdmitted(Add add, CompletableFuture<Boolean> admission) {
+    if (guard.isAdmitted(add.ledgerId())) {
+      storeAndReply(add);
+    } else {
+      add.entry().release();
+      add.sendReply(
+          admission.state() == Future.State.SUCCESS ? BookieProtocol.EFENCED : BookieProtocol.EIO);
     }
-    return result.orTimeout(BookieConnections.APPEND_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
-  @Override
-  public int shutdown() {
-    deferredAdds.shutdown();
-    return super.shutdown();
+  private void storeAndReply(Add add) {
+    storeEntry(add.entry())
+        .whenComplete((_, failure) ->
+            add.sendReply(failure == null ? BookieProtocol.EOK : BookieProtocol.EIO));
   }
 
-  private void addDeferredEntry(
-      CompletableFuture<Boolean> admission,
-      ByteBuf entry,
-      WriteCallback callback,
-      Object context,
-      byte[] masterKey) {
-    deferredBytes.release(entry.readableBytes());
-    long ledgerId = entry.getLong(entry.readerIndex());
-    long entryId = entry.getLong(entry.readerIndex() + StoredEntry.ENTRY_ID_INDEX);
-    int errorCode = BookieProtocol.EFENCED;
+  private CompletableFuture<Void> storeEntry(ByteBuf entry) {
     try {
-      if (admission.get()) {
-        super.addEntry(entry.retain(), false, callback, context, masterKey);
-        return;
-      }
-    } catch (IOException | BookieException | InterruptedException | ExecutionException e) {
-      errorCode =
-          e instanceof BookieException.LedgerFencedException
-              ? BookieProtocol.EFENCED
-              : BookieProtocol.EIO;
+      return store.addEntry(entry);
+    } catch (IOException | InterruptedException e) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException(
+              "cannot store an entry of ledger " + StoredEntry.getLedgerId(entry), e));
     } finally {
       entry.release();
-    }
-    callback.writeComplete(errorCode, ledgerId, entryId, null, context);
-    if (context instanceof BookieRequestHandler connection) {
-      connection.flushPendingResponse();
     }
   }
 }

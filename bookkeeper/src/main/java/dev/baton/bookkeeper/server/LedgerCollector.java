@@ -2,26 +2,22 @@ package dev.baton.bookkeeper.server;
 
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Futures;
-import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
-/** Deletes the trimmed slices and the deleted ledgers from a bookie's storage. */
+/** Deletes the trimmed entries and the deleted ledgers from a bookie's storage. */
 final class LedgerCollector {
   private final LedgerTable table;
   private final TableCache<LedgerRecord> cache;
-  private final SlicedLedgerStorage storage;
+  private final EntryStore storage;
   private final LedgerGuard guard;
 
   LedgerCollector(
-      LedgerTable table,
-      TableCache<LedgerRecord> cache,
-      SlicedLedgerStorage storage,
-      LedgerGuard guard) {
+      LedgerTable table, TableCache<LedgerRecord> cache, EntryStore storage, LedgerGuard guard) {
     this.table = table;
     this.cache = cache;
     this.storage = storage;
@@ -31,19 +27,15 @@ final class LedgerCollector {
   /** Makes one pass. Blocks. */
   void collectGarbage() {
     Set<Long> ledgerIds = new HashSet<>(storage.listLedgerIds());
-    guard.listLimbo().forEach(limbo -> ledgerIds.add(limbo.ledger().ledgerId()));
-    try {
-      for (long ledgerId : ledgerIds) {
-        if (!Thread.currentThread().isInterrupted()) {
-          collectLedger(ledgerId);
-        }
+    ledgerIds.addAll(guard.listLedgerIds());
+    for (long ledgerId : ledgerIds) {
+      if (!Thread.currentThread().isInterrupted()) {
+        collectLedger(ledgerId);
       }
-    } catch (IOException e) {
-      throw new UnavailableException("cannot delete trimmed entries: " + e.getMessage(), e);
     }
   }
 
-  private void collectLedger(long ledgerId) throws IOException {
+  private void collectLedger(long ledgerId) {
     // The cache may not have seen a new ledger yet, so only a linearizable read proves a deletion.
     Optional<LedgerRecord> ledger =
         cache
@@ -52,9 +44,8 @@ final class LedgerCollector {
     if (ledger.isPresent()) {
       storage.trimLedger(ledgerId, ledger.get().trimOffset());
     } else {
-      guard.revokeAdmission(ledgerId);
+      guard.deleteLedger(ledgerId);
       storage.deleteLedger(ledgerId);
-      guard.clearLimbo(ledgerId);
     }
   }
 }

@@ -6,8 +6,10 @@ import dev.baton.common.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import org.apache.bookkeeper.client.api.LedgerMetadata.State;
 
 /**
@@ -49,25 +51,38 @@ final class LedgerGuard {
   /** Completes with whether the ledger takes appends. Only the first call reads the metadata. */
   CompletableFuture<Boolean> admitLedger(long ledgerId) {
     CompletableFuture<Boolean> known = admissions.get(ledgerId);
-    if (known != null) {
+    if (known != null && !known.isCompletedExceptionally()) {
       return known;
     }
-    CompletableFuture<Boolean> admission =
-        table
-            .readLedger(ledgerId)
-            .thenApply(ledger -> ledger.filter(LedgerGuard::isOpen).isPresent());
-    admissions.put(ledgerId, admission);
-    admission.whenComplete((isAdmitted, failure) -> {
-      if (failure != null || !isAdmitted) {
-        admissions.remove(ledgerId, admission);
-      }
-    });
-    return admission;
+    // The read begins inside the map's update, so it cannot be older than a fence that it replaces.
+    return admissions.compute(
+        ledgerId,
+        (_, admission) ->
+            admission != null && !admission.isCompletedExceptionally()
+                ? admission
+                : table
+                    .readLedger(ledgerId)
+                    .thenApply(ledger -> ledger.filter(LedgerGuard::isOpen).isPresent()));
   }
 
-  /** Must precede the deletion of the ledger, and with it of its fence. */
-  void revokeAdmission(long ledgerId) {
+  boolean isAdmitted(long ledgerId) {
+    CompletableFuture<Boolean> admission = admissions.get(ledgerId);
+    return admission != null && admission.state() == Future.State.SUCCESS && admission.resultNow();
+  }
+
+  void fenceLedger(long ledgerId) {
+    admissions.put(ledgerId, CompletableFuture.completedFuture(false));
+  }
+
+  /** Returns the ledgers that it has state for, among them all that are in limbo. */
+  Set<Long> listLedgerIds() {
+    return Set.copyOf(admissions.keySet());
+  }
+
+  /** Drops the state of a ledger whose metadata is deleted, so that no later read can admit it. */
+  void deleteLedger(long ledgerId) {
     admissions.remove(ledgerId);
+    limbo.remove(ledgerId);
   }
 
   boolean isInLimbo(long ledgerId, long entryId) {

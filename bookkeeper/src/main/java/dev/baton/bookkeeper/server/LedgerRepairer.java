@@ -6,11 +6,11 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
-import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.bookkeeper.bookie.BookieException;
 
 /**
  * Restores the third copy: finds the retained entries that this bookie lacks, because it was down,
@@ -33,7 +32,7 @@ final class LedgerRepairer {
   private final String self;
   private final TableCache<LedgerRecord> ledgers;
   private final GuardedBookie bookie;
-  private final SlicedLedgerStorage storage;
+  private final EntryStore storage;
   private final LedgerGuard guard;
   private final DiskTrust disk;
   private final BookieConnections peers;
@@ -50,7 +49,7 @@ final class LedgerRepairer {
       String self,
       TableCache<LedgerRecord> ledgers,
       GuardedBookie bookie,
-      SlicedLedgerStorage storage,
+      EntryStore storage,
       LedgerGuard guard,
       DiskTrust disk,
       BookieConnections peers) {
@@ -189,15 +188,8 @@ final class LedgerRepairer {
 
   private long skipEntries(long ledgerId, long fromOffset, long endOffset, boolean areStored) {
     long offset = fromOffset;
-    try {
-      while (offset < endOffset
-          && !Thread.currentThread().isInterrupted()
-          && storage.entryExists(ledgerId, offset) == areStored) {
-        offset++;
-      }
-    } catch (IOException | BookieException e) {
-      throw new UnavailableException(
-          "cannot look up entry " + offset + " of ledger " + ledgerId, e);
+    while (offset < endOffset && storage.containsEntry(ledgerId, offset) == areStored) {
+      offset++;
     }
     return offset;
   }

@@ -31,7 +31,7 @@ class BookKeeperContractTest extends SegmentStoreContract {
   @Test
   void confirmsOnlyAfterTwoJournalsAreFsynced() {
     FsyncAssertions.assertTwoFsyncsPrecedeEachAck(
-        writerStore.createSegment(TestSegments.createId()).join(), directory, "\\w+\\.txn");
+        writerStore.createSegment(TestSegments.createId()).join(), directory, "[\\d-]+\\.journal");
   }
 
   @Override

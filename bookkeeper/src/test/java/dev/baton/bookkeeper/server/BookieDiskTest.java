@@ -34,7 +34,7 @@ class BookieDiskTest extends BookieFaultFixture {
   }
 
   @Test
-  void trimOfAnOpenSegmentFreesSpaceDespiteAnIdleSegmentInEveryEntryLog() {
+  void trimOfAnOpenSegmentFreesSpaceDespiteAnIdleSegmentInEveryJournalFile() {
     SegmentId idleId = TestSegments.createId();
     SegmentAppender idleAppender = awaitResult(otherStore.createSegment(idleId));
     List<SegmentRecord> idleRecords = new ArrayList<>();
@@ -43,12 +43,12 @@ class BookieDiskTest extends BookieFaultFixture {
       idleRecords.addAll(TestSegments.appendRecords(idleAppender, 1, 50));
     }
     Conditions.waitUntil(
-        "160 MiB are flushed", TestBookies.TIMEOUT, () -> measureEntryLogs() >= 160 << 20);
+        "160 MiB are flushed", TestBookies.TIMEOUT, () -> measureJournalFiles() >= 160 << 20);
     awaitResult(otherStore.trimSegment(id, 20 * 128));
     Conditions.waitUntil(
-        "only the current entry log remains",
+        "only the current journal file remains",
         TestBookies.TIMEOUT,
-        () -> measureEntryLogs() < 64 << 20);
+        () -> measureJournalFiles() < 64 << 20);
     TestSegments.assertReadable(otherStore, idleId, idleRecords);
     TestSegments.assertReadable(otherStore, id, appendRecords(3));
   }
@@ -60,13 +60,13 @@ class BookieDiskTest extends BookieFaultFixture {
         .orElseThrow();
   }
 
-  private long measureEntryLogs() {
+  private long measureJournalFiles() {
     return Arrays.stream(
             bookies
                 .getDisk(0)
-                .resolve("bookie/ledgers/current")
+                .resolve("bookie/journal")
                 .toFile()
-                .listFiles((_, name) -> name.endsWith(".log")))
+                .listFiles((_, name) -> name.endsWith(".journal")))
         .mapToLong(File::length)
         .sum();
   }

@@ -4,6 +4,7 @@ import static dev.baton.common.Conditions.waitUntil;
 
 import dev.baton.bookkeeper.BookKeeperEngine;
 import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
@@ -103,7 +104,8 @@ final class TestBookies implements AutoCloseable {
         BookieSupervisor.start(
             new LogServerSettings(LOG_CLUSTER.name(), "127.0.0.1", servers),
             node,
-            new DiskSpace(() -> fullDisks.contains(index) ? 0 : 1L << 40, 1L << 30)));
+            new DiskSpace(() -> fullDisks.contains(index) ? 0 : 1L << 40, 1L << 30),
+            EntryStore.MIN_BUFFER_BYTES));
   }
 
   void stopBookie(int index) {

@@ -1,0 +1,148 @@
+package dev.baton.bookkeeper.storage;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.common.FatalErrors;
+import dev.baton.common.Service;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends entries to a {@link JournalBuffer}, and fsyncs them in groups on a thread of its own. The
+ * first failed write is final, because the file's content is unknown after it. Thread-safe.
+ */
+final class Journal implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+
+  /** An fsync costs about the same CPU at any size. Below this mean rate, none is delayed. */
+  private static final int MAX_SYNCS_PER_SECOND = 125;
+
+  private final JournalBuffer buffer;
+  private final int maxUnsyncedBytes;
+  private final Thread thread;
+  private CompletableFuture<Void> nextSync = new CompletableFuture<>();
+  private boolean isSyncRequested;
+  private volatile long syncedEnd;
+  private volatile @Nullable IOException failure;
+  private boolean isClosed;
+
+  /** Starts the journal at the beginning of the file {@code fileNumber}, which must not exist. */
+  Journal(Path directory, long fileNumber, int bufferBytes) {
+    syncedEnd = fileNumber * JournalFormat.FILE_BYTES;
+    buffer = new JournalBuffer(bufferBytes, syncedEnd);
+    maxUnsyncedBytes = Math.min(bufferBytes, JournalFormat.FILE_BYTES);
+    thread =
+        Thread.ofPlatform()
+            .name("bookie-journal")
+            .daemon()
+            .uncaughtExceptionHandler((_, cause) -> FatalErrors.haltProcess(cause))
+            .start(() -> writeGroups(directory));
+  }
+
+  /** Returns the position of the entry's copy. Blocks while the disk is too far behind. */
+  synchronized long appendEntry(ByteBuf entry) throws IOException, InterruptedException {
+    int frameBytes = JournalFormat.measureFrame(entry.readableBytes());
+    // The frame may need padding of nearly its own size before it, and a block after it.
+    long requiredBytes = 2L * (frameBytes + JournalFormat.BLOCK_BYTES);
+    while (failure == null && buffer.end() + requiredBytes - syncedEnd > maxUnsyncedBytes) {
+      wait();
+    }
+    if (failure != null || isClosed) {
+      throw new IOException("the journal has stopped", failure);
+    }
+    if (buffer.end() % JournalFormat.FILE_BYTES + frameBytes > JournalFormat.FILE_BYTES) {
+      buffer.appendPadding(JournalFormat.FILE_BYTES);
+    }
+    if (buffer.end() % JournalFormat.FILE_BYTES == 0) {
+      buffer.appendBytes(Unpooled.wrappedBuffer(JournalFormat.createHeader()));
+    }
+    buffer.appendBytes(Unpooled.copyInt(entry.readableBytes()));
+    long position = buffer.end();
+    buffer.appendBytes(entry.duplicate());
+    buffer.appendPadding(JournalFormat.LENGTH_BYTES);
+    return position;
+  }
+
+  /** Completes, on the journal's thread, once every entry appended so far is durable. */
+  synchronized CompletableFuture<Void> requestSync() {
+    if (!isSyncRequested) {
+      isSyncRequested = true;
+      notifyAll();
+    }
+    return nextSync;
+  }
+
+  /** Returns false, and copies nothing, if the range is only on disk. */
+  synchronized boolean copyFromMemory(long position, int byteCount, ByteBuf target) {
+    boolean isInMemory = buffer.containsPosition(position);
+    if (isInMemory) {
+      buffer.copyBytes(position, byteCount, target);
+    }
+    return isInMemory;
+  }
+
+  /** Returns the number of the first file that may still be written to. */
+  long getOpenFileNumber() {
+    return syncedEnd / JournalFormat.FILE_BYTES;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Blocks until the requested syncs are done. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      notifyAll();
+    }
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void writeGroups(Path directory) {
+    RateLimiter syncRate = RateLimiter.create(MAX_SYNCS_PER_SECOND);
+    CompletableFuture<Void> group = new CompletableFuture<>();
+    try (JournalOutput output = new JournalOutput(directory)) {
+      while (awaitSyncRequest()) {
+        syncRate.acquire();
+        long groupEnd;
+        synchronized (this) {
+          buffer.appendPadding(JournalFormat.BLOCK_BYTES);
+          groupEnd = buffer.end();
+          group = nextSync;
+          nextSync = new CompletableFuture<>();
+          isSyncRequested = false;
+        }
+        output.writeRange(buffer, syncedEnd, groupEnd);
+        syncedEnd = groupEnd;
+        group.complete(null);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.error("Cannot write the journal in {}: {}", directory, e.toString());
+      failJournal(new IOException("cannot write the journal", e));
+      group.completeExceptionally(e);
+    }
+  }
+
+  /** Wakes the appends that waited for the previous group, and returns false after a close. */
+  private synchronized boolean awaitSyncRequest() throws InterruptedException {
+    notifyAll();
+    while (!isSyncRequested && !isClosed) {
+      wait();
+    }
+    return isSyncRequested;
+  }
+
+  private synchronized void failJournal(IOException cause) {
+    failure = cause;
+    nextSync.completeExceptionally(cause);
+    notifyAll();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.baton.bookkeeper.storage;
+
+import dev.baton.common.DurableFiles;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes whole blocks of the journal to its files. It bypasses the page cache, which would cost
+ * several times the CPU of the write itself. Confined to the journal's thread.
+ */
+final class JournalOutput implements Closeable {
+  private static final int MAX_WRITE_BYTES = 4 << 20;
+
+  private final Path directory;
+  private final ByteBuf alignedBuffer =
+      Unpooled.wrappedBuffer(
+          ByteBuffer.allocateDirect(MAX_WRITE_BYTES + JournalFormat.BLOCK_BYTES)
+              .alignedSlice(JournalFormat.BLOCK_BYTES));
+  private @Nullable FileChannel file;
+
+  JournalOutput(Path directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Writes and fsyncs the range from {@code start}, where the previous one ended, to {@code end}.
+   */
+  void writeRange(JournalBuffer source, long start, long end) throws IOException {
+    long position = start;
+    while (position < end) {
+      if (file == null) {
+        file =
+            createFile(
+                new JournalFileName(position / JournalFormat.FILE_BYTES, 0)
+                    .resolveJournal(directory));
+      }
+      long fileEnd = JournalFormat.alignUp(position + 1, JournalFormat.FILE_BYTES);
+      int byteCount = (int) Math.min(MAX_WRITE_BYTES, Math.min(end, fileEnd) - position);
+      source.copyBytes(position, byteCount, alignedBuffer.clear());
+      while (alignedBuffer.isReadable()) {
+        alignedBuffer.readBytes(file, alignedBuffer.readableBytes());
+      }
+      position += byteCount;
+      if (position == end || position == fileEnd) {
+        file.force(false);
+      }
+      if (position == fileEnd) {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+
+  /** The JDK exports this option, but javac's warning for naming it has no suppression. */
+  private static OpenOption getDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  private FileChannel createFile(Path path) throws IOException {
+    Files.createFile(path);
+    DurableFiles.syncPath(directory);
+    try {
+      if (JournalFormat.BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+        return FileChannel.open(path, StandardOpenOption.WRITE, getDirectOption());
+      }
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // Some file systems have no direct I/O. The fsync makes buffered writes as durable.
+    }
+    return FileChannel.open(path, StandardOpenOption.WRITE);
+  }
+}
