@@ -89,7 +89,7 @@ public final class PlacementManager {
     List<List<String>> jobNodes =
         planPreferences(
             current.stream().map(Placement::jobNodes).toList(),
-            snapshot.listNodes(Role.JOB),
+            selectJobNodes(snapshot.listNodes(Role.JOB)),
             JOB_TIMEOUT_MS);
     List<List<String>> replicas =
         planReplicas(
@@ -157,6 +157,20 @@ public final class PlacementManager {
             && majorityOutageStepCount * STEP_INTERVAL_MS <= MAJORITY_OUTAGE_TIMEOUT_MS
         ? current
         : planPreferences(current, nodes, WRITER_TIMEOUT_MS);
+  }
+
+  /**
+   * A job node that is not ready has a stale job state, and commits nothing until it has caught up.
+   */
+  private static List<NodeObservation> selectJobNodes(List<NodeObservation> nodes) {
+    List<NodeObservation> ready =
+        nodes.stream()
+            .filter(node ->
+                node.status() != null
+                    && node.status().isReady()
+                    && node.silenceMs() <= JOB_TIMEOUT_MS)
+            .toList();
+    return ready.isEmpty() ? nodes : ready;
   }
 
   private static Set<String> collectNodes(List<List<String>> lists) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ManualEventLoop;
 import dev.baton.control.FakeCluster;
+import dev.baton.control.cluster.NodeObservation;
 import dev.baton.log.Checkpoint;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
@@ -68,6 +69,17 @@ class PlacementManagerTest {
   }
 
   @Test
+  void staleJobNodeLosesItsPartitionsUnlessAllAreStale() {
+    startNodes("job", Role.JOB);
+    cluster.createPartitions();
+    reportProblem("job-1");
+    assertThat(updateAndListNodes(Placement::jobNodes)).containsExactly("job-2", "job-3");
+    reportProblem("job-2");
+    reportProblem("job-3");
+    assertThat(updateAndListNodes(Placement::jobNodes)).contains("job-2", "job-3");
+  }
+
+  @Test
   void releasesTheRegistrationOfALostReplicaAfterItIsReplaced() {
     cluster.createPartitions();
     startNodes("query", Role.QUERY);
@@ -82,6 +94,18 @@ class PlacementManagerTest {
     assertThat(updateAndListNodes(Placement::replicas)).containsExactly("query-2", "query-3");
     manager.updatePlacements();
     assertThat(cluster.getEntry(Tables.CONSUMERS, "replica:query-1").partitions()).isEmpty();
+  }
+
+  private void reportProblem(String name) {
+    cluster.nodes.compute(
+        name,
+        (_, node) ->
+            new NodeObservation(
+                node.info(),
+                new NodeStatus(NodeStatus.Phase.RUNNING, List.of("stale"), List.of()),
+                0,
+                node.uptimeMs(),
+                0));
   }
 
   private void reportFreshReplicas(String node) {
