@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeployedWorkload {
   private static final int THREAD_COUNT = 32;
+
+  /** A call on a rule mostly waits for round trips, and concurrent writes share an fsync. */
+  private static final int RULE_CALL_COUNT = 128;
+
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(10);
 
   private final WorkloadModel model;
@@ -59,7 +63,7 @@ public final class DeployedWorkload {
     Deadline deadline = Deadline.after(SETUP_TIMEOUT);
     ParallelCalls.runAll(
         IntStream.range(0, rules.size()).boxed().toList(),
-        THREAD_COUNT,
+        RULE_CALL_COUNT,
         index -> {
           GeneratedRule rule = rules.get(index);
           List<ServiceSchema> services = model.getServices(rule.environmentIndex());
@@ -73,7 +77,7 @@ public final class DeployedWorkload {
                   deadline));
         });
     ParallelCalls.runAll(
-        rulesByIndex.values(), THREAD_COUNT, rule -> rule.awaitActive(queryNodes, deadline));
+        rulesByIndex.values(), RULE_CALL_COUNT, rule -> rule.awaitActive(queryNodes, deadline));
   }
 
   /**
@@ -164,7 +168,7 @@ public final class DeployedWorkload {
     listener.onMessage("Verifying the counts of each rule");
     ParallelCalls.runAll(
         rulesByIndex.entrySet(),
-        THREAD_COUNT,
+        RULE_CALL_COUNT,
         rule -> {
           Map<String, Long> expectedCounts = new TreeMap<>();
           results.forEach(result ->
