@@ -6,6 +6,7 @@ import dev.baton.client.ClusterFile;
 import dev.baton.common.ConflictException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.server.local.LocalCluster;
+import dev.baton.server.local.LocalJvmOptions;
 import dev.baton.server.local.LocalOptions;
 import dev.baton.server.local.NodeCommandLine;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParseResult;
@@ -74,8 +74,7 @@ final class TemporaryCluster implements AutoCloseable {
     Path output = getDirectory().resolve(name + ".jsonl");
     children.add(
         NodeCommandLine.buildCommand(
-                Stream.concat(Stream.of("-Xmx512m"), NodeCommandLine.LOW_CPU_OPTIONS.stream())
-                    .toList(),
+                LocalJvmOptions.selectForConsumer(),
                 List.of(
                     "consume",
                     "--dir",

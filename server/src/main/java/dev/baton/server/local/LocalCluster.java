@@ -174,7 +174,7 @@ public final class LocalCluster {
   private long launchNode(NodeSpecification node) throws IOException {
     Files.createDirectories(getLogFile(node.name()).getParent());
     return NodeCommandLine.buildCommand(
-            NodeCommandLine.selectJvmOptions(node),
+            LocalJvmOptions.selectForNode(node),
             List.of("server", "--config", resolveConfigurationFile(node.name())))
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node.name()).toFile()))

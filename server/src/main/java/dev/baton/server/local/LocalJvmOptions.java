@@ -1,0 +1,96 @@
+package dev.baton.server.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.baton.metadata.registry.Role;
+import dev.baton.server.config.NodeSpecification;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Selects the options of JVMs that share one machine with the rest of their cluster. Each of them
+ * compiles the same libraries again and has a fraction of a core. journal/fixed-costs.md gives the
+ * gain of each option.
+ */
+public final class LocalJvmOptions {
+  private static final long REFERENCE_MEMORY_MB = 24 << 10;
+  private static final int MIN_CORES_FOR_OPTIMIZER = 8;
+
+  private static final List<String> MEMORY_OPTIONS =
+      List.of(
+          // Only Linux has huge pages.
+          "-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages",
+          // These two prevent the full collections that a growing metaspace or code cache would
+          // start.
+          "-XX:MetaspaceSize=256m", "-XX:ReservedCodeCacheSize=240m");
+
+  /**
+   * For a JVM that mostly waits for sockets and timers, where the optimizing compiler does not
+   * repay its cost.
+   */
+  private static final List<String> LIGHT_LOAD_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          // By default, a method that a timer calls once a second is interpreted for four minutes.
+          "-XX:Tier3InvocationThreshold=20",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:+UseSerialGC",
+          "-Xmn32m");
+
+  /**
+   * For a JVM that computes on each event. Less inlining makes the optimizing compiler several
+   * times cheaper.
+   */
+  private static final List<String> HEAVY_LOAD_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=800",
+          "-XX:MaxInlineLevel=6",
+          // A smaller region would make each large log record start a marking cycle.
+          "-XX:G1HeapRegionSize=8m");
+
+  private LocalJvmOptions() {}
+
+  public static List<String> selectForConsumer() {
+    return joinOptions(List.of("-Xmx512m"), LIGHT_LOAD_OPTIONS);
+  }
+
+  static List<String> selectForNode(NodeSpecification node) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int maxCoreCount =
+        switch (node.role()) {
+          case CONTROLLER -> 2;
+          case LOG, JOB -> 4;
+          case INGEST, QUERY -> 8;
+        };
+    long heapMb = node.heapMb() != null ? node.heapMb() : computeHeapMb(node.role());
+    boolean computesOnEvents = node.role() == Role.INGEST || node.role() == Role.QUERY;
+    return joinOptions(
+        List.of(
+            "-Xmx" + heapMb + "m",
+            "-Xms" + heapMb / 2 + "m",
+            "-XX:ActiveProcessorCount=" + Math.min(maxCoreCount, coreCount)),
+        computesOnEvents && coreCount >= MIN_CORES_FOR_OPTIMIZER
+            ? HEAVY_LOAD_OPTIONS
+            : LIGHT_LOAD_OPTIONS);
+  }
+
+  private static long computeHeapMb(Role role) {
+    long memoryMb =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long baseHeapMb =
+        switch (role) {
+          case CONTROLLER, LOG -> 512;
+          case JOB -> 768;
+          case INGEST -> 1024;
+          case QUERY -> 1536;
+        };
+    return baseHeapMb * Math.clamp(memoryMb / REFERENCE_MEMORY_MB, 1, 2);
+  }
+
+  private static List<String> joinOptions(List<String> sizeOptions, List<String> loadOptions) {
+    return Stream.of(sizeOptions, MEMORY_OPTIONS, loadOptions).flatMap(List::stream).toList();
+  }
+}
