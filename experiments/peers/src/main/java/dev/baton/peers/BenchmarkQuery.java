@@ -18,8 +18,8 @@ import java.util.function.Function;
  * @param sql a statement whose first column is a count
  */
 record BenchmarkQuery(String name, String path, JsonNode specification, String sql) {
-  static final BenchmarkQuery COUNT_ROWS =
-      new BenchmarkQuery("count", "", null, "SELECT count(*) FROM spans");
+  static final BenchmarkQuery SUM_FINGERPRINTS =
+      new BenchmarkQuery("sum", "", null, "SELECT sum(`check.fingerprint`) FROM spans");
 
   private static final String ALL = "/1/query/__all__";
   private static final String COUNT_AND_P99 =

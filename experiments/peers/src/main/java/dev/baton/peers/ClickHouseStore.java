@@ -63,6 +63,8 @@ final class ClickHouseStore implements ColumnStore, SpanRows.RowSink {
 
   @Override
   public void flushRows() throws IOException {
+    // After a truncation, ext4 would write the new contents to the disk.
+    Files.deleteIfExists(blockFile);
     try (OutputStream file = Files.newOutputStream(blockFile)) {
       CodedOutputStream header = CodedOutputStream.newInstance(file);
       header.writeUInt32NoTag(buffers.size());

@@ -92,7 +92,11 @@ record KafkaCluster(String address, int batchDelayMs) {
             "linger.ms",
             batchDelayMs,
             "batch.size",
-            "262144"),
+            "524288",
+            "max.request.size",
+            "8388608",
+            "buffer.memory",
+            "134217728"),
         new ByteArraySerializer(),
         new ByteArraySerializer());
   }

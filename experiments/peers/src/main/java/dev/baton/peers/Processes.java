@@ -35,8 +35,11 @@ final class Processes {
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(
         List.of(
-            "-Xms3g",
+            "-Xms2g",
             "-Xmx6g",
+            "-Xmn768m",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseTransparentHugePages",
             "-XX:+UseParallelGC",
             "-XX:ActiveProcessorCount=4",
             "-cp",
