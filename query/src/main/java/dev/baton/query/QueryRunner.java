@@ -10,16 +10,23 @@ import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.MergeTask;
 import dev.baton.query.limits.MemoryBudget;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.spec.Consistency;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * Runs a query's passes over the shards, and merges and renders their results on the scheduler.
+ * Runs a query's passes over the shards, and merges and renders large results on the scheduler.
  * Thread-safe; it blocks its caller.
  */
 record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, MemoryBudget budget) {
+  /** Smaller partial results take less time on the calling thread than two handoffs would. */
+  private static final long MIN_SCHEDULED_BYTES = 8 << 10;
+
   /** Returns the answer as JSON. */
   byte[] runQuery(Coordinator.Query query) {
     long startMs = ThreadEventLoop.readMonotonicMs();
@@ -27,15 +34,17 @@ record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, MemoryBudg
     Coordinator.Query pass = query;
     while (true) {
       try (MemoryBudget.Reservation memory = budget.openReservation()) {
-        MergeTask merge =
-            new MergeTask(
-                pass.operation(),
-                Futures.awaitResult(coordinator.fetchReplies(pass, startMs, memory)),
-                memory);
-        Futures.awaitResult(tasks.submitTask(merge));
+        List<ShardReply> replies =
+            Futures.awaitResult(coordinator.fetchReplies(pass, startMs, memory));
+        MergeTask merge = new MergeTask(pass.operation(), replies, memory);
+        Consumer<BooleanSupplier> runSteps =
+            merge.partialBytes() < MIN_SCHEDULED_BYTES
+                ? QueryRunner::runAllSteps
+                : step -> Futures.awaitResult(tasks.submitTask(_ -> step.getAsBoolean()));
+        runSteps.accept(merge::runStep);
         switch (merge.getResult()) {
           case PassResult.Answer answer -> {
-            return renderAnswer(answer, tasks, memory);
+            return renderAnswer(answer, runSteps, memory);
           }
           case PassResult.NextPass next ->
               pass =
@@ -49,14 +58,19 @@ record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, MemoryBudg
     }
   }
 
+  private static void runAllSteps(BooleanSupplier step) {
+    while (step.getAsBoolean()) {}
+  }
+
   private static byte[] renderAnswer(
-      PassResult.Answer answer, QueryScheduler.TaskGroup tasks, MemoryBudget.Reservation memory) {
+      PassResult.Answer answer,
+      Consumer<BooleanSupplier> runSteps,
+      MemoryBudget.Reservation memory) {
     MeteredOutput output = new MeteredOutput(memory);
-    Futures.awaitResult(
-        tasks.submitTask(_ -> {
-          writeAnswer(answer, output);
-          return false;
-        }));
+    runSteps.accept(() -> {
+      writeAnswer(answer, output);
+      return false;
+    });
     return output.body.toByteArray();
   }
 

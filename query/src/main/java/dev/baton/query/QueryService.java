@@ -6,6 +6,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
+import dev.baton.query.coordination.CallerRunsLoop;
 import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.ShardExecutor;
 import dev.baton.query.limits.MemoryBudget;
@@ -35,9 +36,19 @@ public final class QueryService implements Service {
   private final QueryRunner runner;
   private final MeterRegistry meters;
 
-  private QueryService(NodeContext node, KeyAuthenticator authenticator, MemoryBudget memory) {
+  private QueryService(
+      NodeContext node, KeyAuthenticator authenticator, Shards shards, MemoryBudget memory) {
+    ShardExecutor executor = new ShardExecutor(shards, scheduler, memory);
+    executor.addMethods(node.rpc());
     this.authenticator = authenticator;
-    this.runner = new QueryRunner(new Coordinator(node.cluster(), loop), scheduler, memory);
+    this.runner =
+        new QueryRunner(
+            new Coordinator(
+                node.cluster(),
+                new CallerRunsLoop(loop),
+                new Coordinator.LocalNode(node.self().name(), executor::executeRequest)),
+            scheduler,
+            memory);
     this.meters = node.cluster().meters();
   }
 
@@ -48,9 +59,9 @@ public final class QueryService implements Service {
 
   static QueryService start(
       NodeContext node, KeyAuthenticator authenticator, Shards shards, MemoryBudget memory) {
-    QueryService service = new QueryService(node, authenticator, memory);
+    QueryService service = new QueryService(node, authenticator, shards, memory);
     service.meters.gauge("baton.query.memory.bytes", memory, MemoryBudget::getReservedBytes);
-    new ShardExecutor(shards, service.scheduler, memory, service.loop).addMethods(node.rpc());
+
     for (QueryRoutes.QueryRoute route : QueryRoutes.ROUTES) {
       node.http().addRoute(route.method(), route.path(), service.createHandler(route));
     }

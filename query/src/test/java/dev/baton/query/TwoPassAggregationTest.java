@@ -42,7 +42,8 @@ final class TwoPassAggregationTest {
         request -> {
           if (request.operation() instanceof ShardOperation.CandidateAggregation
               && !hasSecondPass.getAndSet(true)) {
-            cluster.appendEvents(0, TestQueryCluster.ENVIRONMENT, events);
+            cluster.appendEvents(
+                request.partitions().getFirst(), TestQueryCluster.ENVIRONMENT, events);
           }
         };
     JsonNode spec =

@@ -5,11 +5,13 @@ import dev.baton.node.ClusterAccess;
 import dev.baton.query.limits.MemoryBudget;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
+import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Consistency;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /** Runs operations on one replica of each partition. Thread-safe and non-blocking. */
 public final class Coordinator {
@@ -19,6 +21,10 @@ public final class Coordinator {
       List<Integer> partitions,
       Consistency consistency,
       ShardOperation operation) {}
+
+  /** The coordinator's own node, which it calls without the network. */
+  public record LocalNode(
+      String name, Function<ShardRequest, CompletableFuture<ShardReply>> executor) {}
 
   private final EventLoop loop;
   private final ReplicaDirectory directory;
@@ -31,9 +37,9 @@ public final class Coordinator {
   private final Semaphore slowHedgePermits = new Semaphore(1);
 
   /** Blocks until the placements have loaded. */
-  public Coordinator(ClusterAccess cluster, EventLoop loop) {
+  public Coordinator(ClusterAccess cluster, EventLoop loop, LocalNode localNode) {
     this.loop = loop;
-    this.directory = new ReplicaDirectory(cluster, loop);
+    this.directory = new ReplicaDirectory(cluster, loop, localNode);
     this.hedgeCounter = cluster.meters().counter("baton.query.hedges");
   }
 

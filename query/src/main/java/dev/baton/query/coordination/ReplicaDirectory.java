@@ -7,9 +7,10 @@ import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.transport.rpc.RpcMethod;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,12 +27,14 @@ final class ReplicaDirectory {
 
   private final ClusterAccess cluster;
   private final EventLoop loop;
+  private final Coordinator.LocalNode localNode;
   private final TableCache<Placement> placements;
   private final TableCache<NodeInfo> nodes;
   private final Set<String> suspectedNodes = new HashSet<>();
   private final Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
 
-  ReplicaDirectory(ClusterAccess cluster, EventLoop loop) {
+  ReplicaDirectory(ClusterAccess cluster, EventLoop loop, Coordinator.LocalNode localNode) {
+    this.localNode = localNode;
     this.cluster = cluster;
     this.loop = loop;
     this.placements = cluster.awaitTable(Tables.PLACEMENTS);
@@ -40,15 +43,23 @@ final class ReplicaDirectory {
 
   /** Returns the nodes of {@code partition}, the one in this zone first. */
   List<String> listReplicas(int partition) {
-    return placements
-        .getValue(Integer.toString(partition))
-        .map(Placement::replicas)
-        .orElse(List.of())
-        .stream()
-        .sorted(
-            Comparator.comparing(node ->
-                nodes.getValue(node).filter(info -> info.zone().equals(cluster.zone())).isEmpty()))
-        .toList();
+    List<String> ordered = new ArrayList<>();
+    for (String node :
+        placements
+            .getValue(Integer.toString(partition))
+            .map(Placement::replicas)
+            .orElse(List.of())) {
+      boolean isInZone =
+          nodes.getValue(node).filter(info -> info.zone().equals(cluster.zone())).isPresent();
+      ordered.add(isInZone ? 0 : ordered.size(), node);
+    }
+    return ordered;
+  }
+
+  CompletableFuture<ShardReply> executeRequest(String node, ShardRequest request, long timeoutMs) {
+    return node.equals(localNode.name())
+        ? localNode.executor().apply(request)
+        : callNode(node, ShardRequest.EXECUTE, request, timeoutMs);
   }
 
   /** A suspected node is only tried last, so a wrong suspicion costs no answer. */

@@ -238,11 +238,11 @@ final class ScatterGather {
               TIMEOUT_MS - getElapsedMs(),
               query.operation());
       calls.add(this);
+      loop.schedule(PROBE_INTERVAL_MS, this::probeNode);
       loop.onCompletion(
-          directory.callNode(node, ShardRequest.EXECUTE, request, TIMEOUT_MS),
+          directory.executeRequest(node, request, TIMEOUT_MS),
           this::handleReply,
           this::handleFailure);
-      loop.schedule(PROBE_INTERVAL_MS, this::probeNode);
       return replies;
     }
 
@@ -255,6 +255,10 @@ final class ScatterGather {
     private void handleReply(ShardReply reply) {
       isOutstanding = false;
       reserveMemory(reply);
+      if (reply.refusals().isEmpty()) {
+        replies.complete(List.of(reply));
+        return;
+      }
       Attempt next =
           attempt.addRefusal(node, reply.refusals().values().stream().findFirst().orElse(""));
       Stream<ShardReply> served = reply.coverage().isEmpty() ? Stream.empty() : Stream.of(reply);

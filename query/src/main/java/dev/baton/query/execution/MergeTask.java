@@ -6,35 +6,40 @@ import dev.baton.query.collector.Collector;
 import dev.baton.query.collector.PassResult;
 import dev.baton.query.collector.ScanPlan;
 import dev.baton.query.limits.MemoryBudget;
-import dev.baton.query.limits.QueryScheduler;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.spec.Coverage;
-import dev.baton.scan.RowSelection;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the partial results of one pass, one in each step. */
-public final class MergeTask implements QueryScheduler.Task {
-  private final List<Coverage> coverage;
+public final class MergeTask {
+  private final List<Coverage> coverage = new ArrayList<>();
   private final Deque<byte[]> partials = new ArrayDeque<>();
   private final Collector collector;
   private final MemoryBudget.Reservation memory;
   private @Nullable PassResult result;
+  private long partialBytes;
 
   public MergeTask(
       ShardOperation operation, List<ShardReply> replies, MemoryBudget.Reservation memory) {
-    this.coverage =
-        replies.stream()
-            .flatMap(reply -> reply.coverage().stream())
-            .sorted(Comparator.comparingInt(Coverage::partition))
-            .toList();
+
     this.collector = ScanPlan.ofOperation(operation).collectorFactory().get();
     this.memory = memory;
-    replies.forEach(reply -> partials.addAll(reply.partials()));
+    for (ShardReply reply : replies) {
+      coverage.addAll(reply.coverage());
+      partials.addAll(reply.partials());
+      partialBytes += reply.countPartialBytes();
+    }
+    coverage.sort(Comparator.comparingInt(Coverage::partition));
+  }
+
+  public long partialBytes() {
+    return partialBytes;
   }
 
   public List<Coverage> coverage() {
@@ -46,8 +51,8 @@ public final class MergeTask implements QueryScheduler.Task {
     return requireNonNull(result);
   }
 
-  @Override
-  public boolean runStep(RowSelection rows) {
+  /** Runs one step, and returns whether another follows. */
+  public boolean runStep() {
     if (!partials.isEmpty()) {
       long previousBytes = collector.estimateBytes();
       collector.mergePartial(partials.remove());

@@ -1,7 +1,5 @@
 package dev.baton.query.execution;
 
-import dev.baton.common.Cancellable;
-import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
@@ -30,15 +28,13 @@ public final class ShardExecutor {
   private final Shards shards;
   private final QueryScheduler scheduler;
   private final MemoryBudget memory;
-  private final EventLoop loop;
+
   private final Map<QueryScheduler.TaskGroup, Long> queryIdsByScan = new ConcurrentHashMap<>();
 
-  public ShardExecutor(
-      Shards shards, QueryScheduler scheduler, MemoryBudget memory, EventLoop loop) {
+  public ShardExecutor(Shards shards, QueryScheduler scheduler, MemoryBudget memory) {
     this.shards = shards;
     this.scheduler = scheduler;
     this.memory = memory;
-    this.loop = loop;
   }
 
   public void addMethods(RpcRouter rpc) {
@@ -47,26 +43,18 @@ public final class ShardExecutor {
     rpc.addMethod(ShardRequest.PROBE, CompletableFuture::completedFuture);
   }
 
-  private CompletableFuture<ShardReply> executeRequest(ShardRequest request) {
+  public CompletableFuture<ShardReply> executeRequest(ShardRequest request) {
     if (queryIdsByScan.size() >= MAX_SCAN_COUNT) {
       return CompletableFuture.failedFuture(
           new UnavailableException("it already runs " + MAX_SCAN_COUNT + " scans"));
     }
-    QueryScheduler.TaskGroup tasks = scheduler.createGroup();
+    QueryScheduler.TaskGroup tasks = scheduler.createGroup(request.timeoutMs());
     queryIdsByScan.put(tasks, request.queryId());
-    Cancellable timer =
-        loop.schedule(
-            request.timeoutMs(),
-            () ->
-                tasks.cancelTasks(
-                    new UnavailableException(
-                        "the query exceeded its time limit; shorten the time range")));
     return awaitMinimums(request.minimums())
         .thenCompose(_ ->
-            new ShardScan(request, shards, tasks, memory.openReservation(), loop::monotonicMs)
+            new ShardScan(request, shards, tasks, memory.openReservation())
                 .start(scheduler.threadCount()))
         .whenComplete((_, failure) -> {
-          timer.cancel();
           queryIdsByScan.remove(tasks);
           if (failure != null) {
             logUnexpectedFailure(Futures.unwrapCause(failure));

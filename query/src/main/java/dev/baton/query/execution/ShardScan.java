@@ -3,6 +3,7 @@ package dev.baton.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.query.collector.CorruptShardException;
@@ -27,9 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,36 +46,49 @@ final class ShardScan {
   private final Shards shards;
   private final QueryScheduler.TaskGroup tasks;
   private final MemoryBudget.Reservation memory;
-  private final LongSupplier monotonicClock;
+
   private final Map<Integer, ShardSnapshot> snapshots = new TreeMap<>();
   private final List<Coverage> coverage = new ArrayList<>();
   private final Map<Integer, String> refusals = new TreeMap<>();
   private final List<byte[]> partials = new CopyOnWriteArrayList<>();
   private final List<ScanWorker> workers = new ArrayList<>();
+  private final List<CompletableFuture<Void>> otherWorkers = new ArrayList<>();
 
   ShardScan(
       ShardRequest request,
       Shards shards,
       QueryScheduler.TaskGroup tasks,
-      MemoryBudget.Reservation memory,
-      LongSupplier monotonicClock) {
+      MemoryBudget.Reservation memory) {
     this.request = request;
     this.shards = shards;
     this.tasks = tasks;
     this.memory = memory;
-    this.monotonicClock = monotonicClock;
   }
 
   CompletableFuture<ShardReply> start(int threadCount) {
-    return tasks
-        .submitTask(_ -> {
-          request.partitions().forEach(this::acquireSnapshot);
-          createWorkers(Math.min(threadCount, MAX_WORKER_COUNT));
-          return false;
-        })
-        .thenCompose(_ -> Futures.collectAll(workers.stream().map(tasks::submitTask).toList()))
+    CompletableFuture<Void> firstWorker =
+        tasks.submitTask(rows ->
+            workers.isEmpty() ? startWorkers(threadCount) : workers.getFirst().runStep(rows));
+    // The snapshots stay open until every worker has ended, also after a failure.
+    return firstWorker
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> CompletableFuture.allOf(otherWorkers.toArray(CompletableFuture[]::new)))
+        .thenCompose(_ -> firstWorker)
         .whenComplete((_, failure) -> releaseResources(failure))
         .thenApply(_ -> buildReply());
+  }
+
+  /**
+   * Starts all workers but the first, which continues in the calling task. Returns whether there is
+   * one.
+   */
+  private boolean startWorkers(int threadCount) {
+    request.partitions().forEach(this::acquireSnapshot);
+    createWorkers(Math.min(threadCount, MAX_WORKER_COUNT));
+    for (int i = 1; i < workers.size(); i++) {
+      otherWorkers.add(tasks.submitTask(workers.get(i)));
+    }
+    return !workers.isEmpty();
   }
 
   private void acquireSnapshot(int partition) {
@@ -90,7 +102,7 @@ final class ShardScan {
               end.position().epoch(),
               end.position().offset(),
               end.sequence(),
-              Math.max(0, monotonicClock.getAsLong() - snapshot.freshAsOfMs()));
+              Math.max(0, ThreadEventLoop.readMonotonicMs() - snapshot.freshAsOfMs()));
       checkConsistency(prefix);
       coverage.add(prefix);
     } catch (UnavailableException e) {
@@ -123,18 +135,20 @@ final class ShardScan {
       return;
     }
     List<ShardBlock> blocks = new ArrayList<>();
+    long rowCount = 0;
     for (Coverage prefix : coverage) {
-      Stream.generate(openBlockCursor(plan, prefix.partition()))
-          .takeWhile(Optional::isPresent)
-          .flatMap(Optional::stream)
-          .forEach(blocks::add);
+      Supplier<Optional<ShardBlock>> cursor = openBlockCursor(plan, prefix.partition());
+      for (Optional<ShardBlock> block = cursor.get(); block.isPresent(); block = cursor.get()) {
+        blocks.add(block.get());
+        rowCount += block.get().stored().header().rowCount();
+      }
     }
     if (plan.order() == ScanPlan.BlockOrder.NEWEST_FIRST) {
       blocks.sort(
           Comparator.comparingLong((ShardBlock block) -> block.stored().header().maxTimeNs())
               .reversed());
     }
-    long rowCount = blocks.stream().mapToLong(block -> block.stored().header().rowCount()).sum();
+
     Queue<ShardBlock> queue = new ConcurrentLinkedQueue<>(blocks);
     for (int i = 0; i < Math.clamp(rowCount / ROWS_PER_WORKER, 1, maxWorkerCount); i++) {
       addWorker(plan, () -> Optional.ofNullable(queue.poll()));

@@ -3,7 +3,6 @@ package dev.baton.query.limits;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.scan.RowSelection;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -50,8 +49,14 @@ public final class QueryScheduler implements Service {
     return executor.getCorePoolSize();
   }
 
+  /** Returns a group without a time limit. */
   public TaskGroup createGroup() {
-    return new TaskGroup();
+    return createGroup(Long.MAX_VALUE);
+  }
+
+  /** Returns a group whose tasks fail, instead of running another step, after {@code timeoutMs}. */
+  public TaskGroup createGroup(long timeoutMs) {
+    return new TaskGroup(TimeUnit.MILLISECONDS.toNanos(timeoutMs));
   }
 
   /** Interrupts no thread, because that would close a replica's file. */
@@ -66,7 +71,12 @@ public final class QueryScheduler implements Service {
     private final AtomicLong usedNs = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
-    private TaskGroup() {}
+    private final long createdNs = System.nanoTime();
+    private final long timeoutNs;
+
+    private TaskGroup(long timeoutNs) {
+      this.timeoutNs = timeoutNs;
+    }
 
     /** Completes once no step of {@code task} runs or will run. */
     public CompletableFuture<Void> submitTask(Task task) {
@@ -81,7 +91,11 @@ public final class QueryScheduler implements Service {
     }
 
     private long computeLevel() {
-      return Arrays.stream(LEVEL_LIMITS_NS).filter(limitNs -> usedNs.get() >= limitNs).count();
+      int level = 0;
+      while (level < LEVEL_LIMITS_NS.length && usedNs.get() >= LEVEL_LIMITS_NS[level]) {
+        level++;
+      }
+      return level;
     }
 
     private void enqueueQuantum(Task task, CompletableFuture<Void> completion) {
@@ -101,6 +115,10 @@ public final class QueryScheduler implements Service {
         return;
       }
       long startNs = System.nanoTime();
+      if (startNs - createdNs > timeoutNs) {
+        cancelTasks(
+            new UnavailableException("the query exceeded its time limit; shorten the time range"));
+      }
       boolean hasNextStep = true;
       try {
         while (hasNextStep && failure.get() == null && System.nanoTime() - startNs < QUANTUM_NS) {

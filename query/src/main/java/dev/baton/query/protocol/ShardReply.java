@@ -2,9 +2,10 @@ package dev.baton.query.protocol;
 
 import dev.baton.common.Json;
 import dev.baton.query.spec.Coverage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * One node's answer. Each requested partition is in either {@code coverage} or {@code refusals}.
@@ -15,21 +16,50 @@ import java.util.stream.Stream;
  */
 public record ShardReply(
     List<Coverage> coverage, Map<Integer, String> refusals, List<byte[]> partials) {
-  private record Header(List<Coverage> coverage, Map<Integer, String> refusals) {}
+  private static final int COVERAGE_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
+
+  private record Refusals(Map<Integer, String> reasons) {}
 
   public long countPartialBytes() {
-    return partials.stream().mapToLong(partial -> partial.length).sum();
+    long byteCount = 0;
+    for (byte[] partial : partials) {
+      byteCount += partial.length;
+    }
+    return byteCount;
   }
 
+  /**
+   * Returns frames: the coverage, the refusals as JSON unless there are none, and the partial
+   * results.
+   */
   byte[] toBytes() {
-    return Frames.joinFrames(
-        Stream.concat(Stream.of(Json.toBytes(new Header(coverage, refusals))), partials.stream())
-            .toList());
+    ByteBuffer prefixes = ByteBuffer.allocate(coverage.size() * COVERAGE_BYTES);
+    for (Coverage prefix : coverage) {
+      prefixes
+          .putInt(prefix.partition())
+          .putInt(prefix.epoch())
+          .putLong(prefix.offset())
+          .putLong(prefix.sequence())
+          .putLong(prefix.stalenessMs());
+    }
+    List<byte[]> frames = new ArrayList<>();
+    frames.add(prefixes.array());
+    frames.add(refusals.isEmpty() ? new byte[0] : Json.toBytes(new Refusals(refusals)));
+    frames.addAll(partials);
+    return Frames.joinFrames(frames);
   }
 
   static ShardReply parse(byte[] bytes) {
     List<byte[]> frames = Frames.splitFrames(bytes);
-    Header header = Json.parse(frames.getFirst(), Header.class);
-    return new ShardReply(header.coverage(), header.refusals(), frames.subList(1, frames.size()));
+    List<Coverage> coverage = new ArrayList<>();
+    for (ByteBuffer input = ByteBuffer.wrap(frames.getFirst()); input.hasRemaining(); ) {
+      coverage.add(
+          new Coverage(
+              input.getInt(), input.getInt(), input.getLong(), input.getLong(), input.getLong()));
+    }
+    return new ShardReply(
+        coverage,
+        frames.get(1).length == 0 ? Map.of() : Json.parse(frames.get(1), Refusals.class).reasons(),
+        frames.subList(2, frames.size()));
   }
 }

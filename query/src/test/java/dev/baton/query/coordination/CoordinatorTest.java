@@ -43,7 +43,7 @@ import org.junit.jupiter.api.Test;
  */
 final class CoordinatorTest {
   private static final List<Integer> PARTITIONS = IntStream.range(0, 12).boxed().toList();
-  private static final int NODE_COUNT = 4;
+  private static final int QUERY_SERVER_COUNT = 4;
   private static final int MAX_QUERY_BYTES = 1 << 20;
 
   private enum NodeState {
@@ -55,8 +55,8 @@ final class CoordinatorTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final NodeState[] states =
-      Collections.nCopies(NODE_COUNT, NodeState.HEALTHY).toArray(NodeState[]::new);
-  private final long[][] stalenessMs = new long[NODE_COUNT][PARTITIONS.size()];
+      Collections.nCopies(QUERY_SERVER_COUNT, NodeState.HEALTHY).toArray(NodeState[]::new);
+  private final long[][] stalenessMs = new long[QUERY_SERVER_COUNT][PARTITIONS.size()];
   private final List<Integer> scannedNodes = new ArrayList<>();
   private final List<Integer> cancelledNodes = new ArrayList<>();
   private final Coordinator coordinator = createCoordinator();
@@ -127,7 +127,7 @@ final class CoordinatorTest {
       boolean isAnswerable =
           PARTITIONS.stream()
               .allMatch(partition ->
-                  IntStream.of(partition % NODE_COUNT, (partition + 1) % NODE_COUNT)
+                  IntStream.of(partition % QUERY_SERVER_COUNT, (partition + 1) % QUERY_SERVER_COUNT)
                       .anyMatch(node ->
                           states[node].compareTo(NodeState.SLOW) <= 0
                               && (allowStale || stalenessMs[node][partition] <= 8000)));
@@ -169,7 +169,7 @@ final class CoordinatorTest {
 
   private Coordinator createCoordinator() {
     MetadataStore metadata = new InMemoryMetadataStore();
-    IntStream.range(0, NODE_COUNT)
+    IntStream.range(0, QUERY_SERVER_COUNT)
         .forEach(node ->
             metadata.updateEntry(
                 Tables.NODES,
@@ -186,7 +186,8 @@ final class CoordinatorTest {
                   partition,
                   List.of(),
                   List.of(
-                      "query-" + partition % NODE_COUNT, "query-" + (partition + 1) % NODE_COUNT),
+                      "query-" + partition % QUERY_SERVER_COUNT,
+                      "query-" + (partition + 1) % QUERY_SERVER_COUNT),
                   List.of()));
     }
     return new Coordinator(
@@ -196,7 +197,8 @@ final class CoordinatorTest {
             metadata,
             new ScriptedNodes(),
             new SimpleMeterRegistry()),
-        loop);
+        loop,
+        new Coordinator.LocalNode("without-replicas", _ -> new CompletableFuture<>()));
   }
 
   private final class ScriptedNodes implements RpcClient {

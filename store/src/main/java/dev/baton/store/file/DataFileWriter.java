@@ -46,7 +46,7 @@ final class DataFileWriter {
         new FileInfo.Content(
             blocks.getFirst().firstSequence(),
             last.endSequence(),
-            0,
+            merger != null && file.sizeBytes() >= FileInfo.LARGE_FILE_BYTES ? 1 : 0,
             Math.max(wallClockMs, last.appendTimeMs())));
   }
 

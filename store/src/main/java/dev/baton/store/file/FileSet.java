@@ -5,9 +5,9 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.store.StoredBlock;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One manifest with its files open. Reference-counted: each holder closes it once. Thread-safe. */
@@ -35,9 +35,9 @@ public final class FileSet implements AutoCloseable {
     return manifest;
   }
 
-  /** Returns the matching blocks in sequence order, and reads one file's index at a time. */
-  public Stream<StoredBlock> streamBlocks(BlockFilter filter) {
-    return manifest.files().stream().flatMap(info -> getFile(info).listBlocks(filter).stream());
+  /** Returns the matching blocks of a file in sequence order, for which it may read an index. */
+  public List<? extends StoredBlock> listBlocks(FileInfo info, BlockFilter filter) {
+    return getFile(info).listBlocks(filter);
   }
 
   /** Returns bytes of a file, or throws {@link ConflictException} if it is not in this set. */

@@ -1,11 +1,8 @@
 package dev.baton.store.file;
 
-import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,8 +65,7 @@ public record LocalDisk(Path root) implements Disk {
               StandardOpenOption.CREATE,
               StandardOpenOption.TRUNCATE_EXISTING,
               StandardOpenOption.WRITE);
-      return new Output(
-          channel, new BufferedOutputStream(Channels.newOutputStream(channel), TRANSFER_BYTES));
+      return new Output(channel, ByteBuffer.allocate(TRANSFER_BYTES));
     }
 
     @Override
@@ -108,17 +104,33 @@ public record LocalDisk(Path root) implements Disk {
     }
   }
 
-  private record Output(FileChannel channel, OutputStream stream)
+  /** Writes whole buffers, because the page cache takes aligned writes in large pages. */
+  private record Output(FileChannel channel, ByteBuffer buffer)
       implements ShardDirectory.OutputFile {
     @Override
     public void appendBytes(byte[] bytes) throws IOException {
-      stream.write(bytes);
+      for (int done = 0; done < bytes.length; ) {
+        int count = Math.min(buffer.remaining(), bytes.length - done);
+        buffer.put(bytes, done, count);
+        done += count;
+        if (!buffer.hasRemaining()) {
+          writeBuffer();
+        }
+      }
     }
 
     @Override
     public void syncFile() throws IOException {
-      stream.flush();
+      writeBuffer();
       channel.force(false);
+    }
+
+    private void writeBuffer() throws IOException {
+      buffer.flip();
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
+      }
+      buffer.clear();
     }
 
     @Override

@@ -17,8 +17,12 @@ public final class LogBlock extends EncodedBlock {
   private final LoggedBatch logged;
   private final BlockHeader header;
 
+  /** A copy, because each query tests it for every batch in memory. */
+  private final int environmentId;
+
   public LogBlock(LoggedBatch logged) {
     this.logged = logged;
+    this.environmentId = logged.batch().environmentId();
     this.header = parseHeader(logged);
   }
 
@@ -41,7 +45,7 @@ public final class LogBlock extends EncodedBlock {
   }
 
   public int environmentId() {
-    return logged.batch().environmentId();
+    return environmentId;
   }
 
   public int heapBytes() {

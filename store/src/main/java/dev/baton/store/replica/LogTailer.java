@@ -7,7 +7,6 @@ import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.store.file.FileMerger;
 import dev.baton.store.file.ShardFiles;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,18 +22,15 @@ import org.slf4j.LoggerFactory;
  */
 final class LogTailer {
   private static final Logger LOG = LoggerFactory.getLogger(LogTailer.class);
-  private static final long FLUSH_INTERVAL_MS = 5_000;
 
-  /** A flush costs two new files and four syncs, so one that would be small waits longer. */
-  private static final long SMALL_FLUSH_INTERVAL_MS = 15_000;
-
-  private static final long SMALL_FLUSH_BYTES = 1 << 20;
+  /** A longer interval makes larger row groups, but a restart then reads more of the log again. */
+  private static final long FLUSH_INTERVAL_MS = 15_000;
 
   /** An idle partition's position advances too, and committing it lets the log be trimmed. */
   private static final long IDLE_FLUSH_INTERVAL_MS = 30_000;
 
   private static final long FLUSH_RETRY_MS = 1_000;
-  private static final long FLUSH_BYTES = 32 << 20;
+  private static final long FLUSH_BYTES = 16 << 20;
 
   /** A read of this size that leaves the replica stale suggests that more is waiting. */
   private static final long BACKLOG_READ_BYTES = 512 << 10;
@@ -72,7 +68,7 @@ final class LogTailer {
     this.tail = Tail.startAt(committed);
     this.cursor = context.log().openCursor(files.partition(), committed);
     // Spreads the flushes of replicas that start together over the interval.
-    this.lastFlushMs = loop.monotonicMs() - (files.partition() * 1_931L) % SMALL_FLUSH_INTERVAL_MS;
+    this.lastFlushMs = loop.monotonicMs() - (files.partition() * 1_931L) % FLUSH_INTERVAL_MS;
   }
 
   Tail getTail() {
@@ -162,9 +158,7 @@ final class LogTailer {
     if (tail.blockCount() == 0) {
       return elapsedMs >= IDLE_FLUSH_INTERVAL_MS && !tail.checkpoint().equals(committed);
     }
-    long intervalMs =
-        tail.heapBytes() < SMALL_FLUSH_BYTES ? SMALL_FLUSH_INTERVAL_MS : FLUSH_INTERVAL_MS;
-    return elapsedMs >= intervalMs
+    return elapsedMs >= FLUSH_INTERVAL_MS
         || tail.heapBytes() >= FLUSH_BYTES
         || context.budget().isFlushNeeded(tail.heapBytes());
   }
@@ -173,30 +167,20 @@ final class LogTailer {
     Tail flushed = tail;
     List<EpochBoundary> boundaries = List.copyOf(unflushedBoundaries);
     lastFlushMs = loop.monotonicMs();
+    // If reads are waiting for this flush, it leaves the small blocks to a background merge.
     boolean isUrgent = hasBacklog || context.budget().isReadBlocked(flushed.heapBytes());
     runningFlush =
         DiskTask.submitTask(
-            context.runtime().diskExecutor(), () -> writeTail(flushed, boundaries, isUrgent));
+            context.runtime().diskExecutor(),
+            () ->
+                files.appendBlocks(
+                    flushed.listBlocks(),
+                    flushed.checkpoint(),
+                    boundaries,
+                    isUrgent ? null : new FileMerger(),
+                    loop.wallClockMs()));
     loop.onCompletion(
         runningFlush, _ -> finishFlush(flushed, boundaries.size()), this::recordFlushFailure);
-  }
-
-  /**
-   * Runs on a disk thread. Small blocks are slow to query, so it merges them, unless reads are
-   * waiting for this flush or all mergers are in use; a background merge then does so later.
-   */
-  private void writeTail(Tail flushed, List<EpochBoundary> boundaries, boolean isUrgent)
-      throws IOException {
-    FileMerger merger =
-        isUrgent || flushed.blockCount() < 2 ? null : context.flushMergers().pollFirst();
-    try {
-      files.appendBlocks(
-          flushed.listBlocks(), flushed.checkpoint(), boundaries, merger, loop.wallClockMs());
-    } finally {
-      if (merger != null) {
-        context.flushMergers().addFirst(merger);
-      }
-    }
   }
 
   private void finishFlush(Tail flushed, int boundaryCount) {

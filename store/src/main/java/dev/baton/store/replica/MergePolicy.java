@@ -14,7 +14,7 @@ import java.util.List;
 record MergePolicy(long maxFileBytes, long maxSpanMs) {
   static final int FAN_IN = 16;
 
-  /** A busy shard reaches this size in one merge, so it writes each event only twice. */
+  /** The size at which a merge of recent files takes no further input. */
   private static final long TARGET_FILE_BYTES = 64 << 20;
 
   /** Files before the newest this many are merged beyond the target size, whatever their levels. */
@@ -59,20 +59,23 @@ record MergePolicy(long maxFileBytes, long maxSpanMs) {
   /** A flushed file may be a group by itself, because it may still have small blocks. */
   private List<FileInfo> findGroup(List<FileInfo> files, int start, boolean isOld) {
     long limitBytes = isOld ? maxFileBytes : Math.min(maxFileBytes, TARGET_FILE_BYTES);
+    long maxInputBytes =
+        isOld ? limitBytes / 2 : Math.min(limitBytes / 2, FileInfo.LARGE_FILE_BYTES);
     FileInfo.Content first = files.get(start).content();
     boolean isFlushed = first.level() == 0;
     long totalBytes = 0;
     for (int end = start; end < files.size(); end++) {
       FileInfo file = files.get(end);
       if ((!isOld && file.content().level() != first.level())
-          || (!isFlushed && file.sizeBytes() >= limitBytes / 2)) {
-        break;
+          || (!isFlushed && file.sizeBytes() >= maxInputBytes)) {
+        // No later flush can extend a group that another file follows.
+        return isFlushed ? files.subList(start, end) : List.of();
       }
       if (file.content().arrivalTimeMs() - first.arrivalTimeMs() > maxSpanMs) {
         return isFlushed || end - start > 1 ? files.subList(start, end) : List.of();
       }
       totalBytes += file.sizeBytes();
-      if ((!isOld && end + 1 - start == FAN_IN) || totalBytes >= limitBytes) {
+      if (end + 1 - start == (isOld ? RECENT_FILE_COUNT : FAN_IN) || totalBytes >= limitBytes) {
         return files.subList(start, end + 1);
       }
     }

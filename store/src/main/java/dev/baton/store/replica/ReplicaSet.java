@@ -13,7 +13,6 @@ import dev.baton.node.PartitionStatus;
 import dev.baton.store.ReplicaSettings;
 import dev.baton.store.ShardSnapshot;
 import dev.baton.store.Shards;
-import dev.baton.store.file.FileMerger;
 import dev.baton.store.file.ShardFiles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,10 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The replicas of one node: it follows the placements, drives their periodic work, and reports
@@ -64,10 +60,7 @@ public final class ReplicaSet implements Shards {
             new ReadBudget(loop, runtime.bufferBytes()),
             new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
             new Peers(node),
-            new ReplicaMetrics(node.cluster().meters()),
-            Stream.generate(FileMerger::new)
-                .limit(runtime.mergeThreadCount())
-                .collect(Collectors.toCollection(ConcurrentLinkedDeque::new)));
+            new ReplicaMetrics(node.cluster().meters()));
     maintenance = new Maintenance(context, settings, replicas.values());
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());

@@ -6,10 +6,16 @@ import dev.baton.log.Checkpoint;
 import dev.baton.store.ShardSnapshot;
 import dev.baton.store.StoredBlock;
 import dev.baton.store.file.BlockFilter;
+import dev.baton.store.file.FileInfo;
 import dev.baton.store.file.FileSet;
+import dev.baton.store.file.LogBlock;
 import dev.baton.store.file.ShardFiles;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,15 +58,7 @@ final class ReplicaSnapshot implements ShardSnapshot {
   public Iterable<StoredBlock> listBlocks(
       int environmentId, long fromSequence, long minTimeNs, long maxTimeNs) {
     BlockFilter filter = new BlockFilter(environmentId, fromSequence, minTimeNs, maxTimeNs);
-    return () ->
-        Stream.concat(
-                files.streamBlocks(filter),
-                tail.listBlocks().stream()
-                    .filter(block ->
-                        block.environmentId() == environmentId
-                            && block.endSequence() > committed.sequence()
-                            && filter.isMatch(block)))
-            .iterator();
+    return () -> new BlockIterator(filter);
   }
 
   @Override
@@ -78,6 +76,52 @@ final class ReplicaSnapshot implements ShardSnapshot {
   public void close() {
     if (!isClosed.getAndSet(true)) {
       files.close();
+    }
+  }
+
+  private List<LogBlock> listUnflushedBlocks(BlockFilter filter) {
+    List<LogBlock> matching = new ArrayList<>();
+    for (int i = 0; i < tail.blockCount(); i++) {
+      LogBlock block = tail.blocks()[i];
+      if (block.environmentId() == filter.environmentId()
+          && block.endSequence() > committed.sequence()
+          && filter.isMatch(block)) {
+        matching.add(block);
+      }
+    }
+    return matching;
+  }
+
+  /** Reads one file's index at a time, and then the batches in memory. */
+  private final class BlockIterator implements Iterator<StoredBlock> {
+    private final BlockFilter filter;
+    private final Iterator<FileInfo> remainingFiles = files.manifest().files().iterator();
+    private Iterator<? extends StoredBlock> blocks = Collections.emptyIterator();
+    private boolean isInTail;
+
+    BlockIterator(BlockFilter filter) {
+      this.filter = filter;
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (!blocks.hasNext() && !isInTail) {
+        isInTail = !remainingFiles.hasNext();
+        blocks =
+            (isInTail
+                    ? listUnflushedBlocks(filter)
+                    : files.listBlocks(remainingFiles.next(), filter))
+                .iterator();
+      }
+      return blocks.hasNext();
+    }
+
+    @Override
+    public StoredBlock next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return blocks.next();
     }
   }
 }

@@ -27,6 +27,23 @@ class MergePolicyTest {
   }
 
   @Test
+  void rewritesLargeFlushesOnceInTheLongRun() {
+    for (int flush = 0; flush < 5000; flush++) {
+      flushFile(14 * MIB);
+    }
+
+    assertThat((double) mergedBytes / flushedBytes).isBetween(0.9, 1.0);
+  }
+
+  @Test
+  void mergesAFileOfSmallBlocksBetweenLargeFiles() {
+    List<FileInfo> shard =
+        List.of(createFile(14 * MIB, 1), createFile(14 * MIB, 0), createFile(14 * MIB, 1));
+
+    assertThat(policy.selectInputs(shard)).containsExactly(shard.get(1));
+  }
+
+  @Test
   void boundsFileCountAndRewritesUnderUnevenTraffic() {
     SplittableRandom random = new SplittableRandom(1);
     for (int period = 0; period < 1_000; period++) {
@@ -41,7 +58,7 @@ class MergePolicyTest {
 
   private void flushFile(long sizeBytes) {
     flushedBytes += sizeBytes;
-    files.add(createFile(sizeBytes, 0));
+    files.add(createFile(sizeBytes, sizeBytes >= FileInfo.LARGE_FILE_BYTES ? 1 : 0));
     for (var inputs = policy.selectInputs(files);
         !inputs.isEmpty();
         inputs = policy.selectInputs(files)) {
