@@ -16,6 +16,8 @@ RETRYABLE_STATUSES = (NO_ANSWER, 429, 503)
 ATTEMPT_TIMEOUT_SECONDS = 20
 RETRY_TIMEOUT_SECONDS = 180
 RETRY_DELAY_SECONDS = 0.1
+SILENCE_SECONDS = 1
+MAX_ATTEMPTS_AT_SILENT_NODE = 16
 
 
 def add_cluster_arguments(parser):
@@ -34,11 +36,14 @@ class Cluster:
         self._admin_token = description["admin_token"]
         self._tls = ssl.create_default_context(cafile=arguments.ca_certificate)
         self._idle_connections = {node["name"]: collections.deque() for node in self.nodes}
+        self._busy_connections = {node["name"]: set() for node in self.nodes}
+        self._last_reply_times = collections.defaultdict(float)
         self._executor = concurrent.futures.ThreadPoolExecutor(4096)
 
     def select_nodes(self, role):
-        """Returns one random node of each zone, in random order."""
+        """Returns one random node of each zone that responds, in random order."""
         candidates = [node for node in self.nodes if node["role"] == role]
+        candidates = [node for node in candidates if not self._is_unresponsive(node)] or candidates
         random.shuffle(candidates)
         return list({node["zone"]: node for node in candidates}.values())
 
@@ -46,6 +51,7 @@ class Cluster:
         """Sends a GET, or a POST if body is present. A transport error has status NO_ANSWER."""
         reply = {"node": node["name"], "sent": get_time()}
         connection = self._acquire_connection(node)
+        self._busy_connections[node["name"]].add(connection)
         try:
             connection.request(
                 "GET" if body is None else "POST",
@@ -61,8 +67,11 @@ class Cluster:
                 position=response.getheader("Baton-Position"),
                 retry_after=response.getheader("Retry-After"),
             )
+            self._last_reply_times[node["name"]] = get_time()
+            self._busy_connections[node["name"]].remove(connection)
             self._idle_connections[node["name"]].append(connection)
         except (OSError, http.client.HTTPException) as error:
+            self._busy_connections[node["name"]].remove(connection)
             connection.close()
             if not isinstance(error, TimeoutError):
                 self._idle_connections[node["name"]].clear()
@@ -117,6 +126,13 @@ class Cluster:
     def await_attempts(self):
         """Waits for every open attempt. No hedged request may follow."""
         self._executor.shutdown()
+
+    def _is_unresponsive(self, node):
+        # Thousands of attempts at a frozen node would all wake at once, and stall this process.
+        return (
+            len(self._busy_connections[node["name"]]) >= MAX_ATTEMPTS_AT_SILENT_NODE
+            and get_time() - self._last_reply_times[node["name"]] > SILENCE_SECONDS
+        )
 
     def _acquire_connection(self, node):
         try:

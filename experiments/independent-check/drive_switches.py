@@ -106,7 +106,7 @@ class SwitchDriver:
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--output", required=True, type=argparse.FileType("w"), help="history file")
+    parser.add_argument("--output", required=True, type=argparse.FileType("w", bufsize=1), help="history file")
     parser.add_argument(
         "--duration", required=True, type=float, help="seconds until the last switch starts"
     )

@@ -23,7 +23,7 @@ class HistoryWriter:
     def add_record(self, record_type, **fields):
         line = json.dumps({"type": record_type, **fields}, separators=(",", ":"))
         with self._lock:
-            print(line, file=self._output, flush=True)
+            self._output.write(line + "\n")
 
 
 def read_history(paths):

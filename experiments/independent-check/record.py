@@ -253,6 +253,7 @@ def main():
     if arguments.consumer_output:
         final_state.record_consumer(history, arguments.consumer_output, run_name)
     cluster.await_attempts()
+    arguments.output.close()
 
 
 if __name__ == "__main__":
