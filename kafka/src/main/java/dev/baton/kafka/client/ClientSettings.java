@@ -21,6 +21,12 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public final class ClientSettings {
   static final int MAX_BATCH_BYTES = SegmentStore.MAX_RECORD_BYTES + (1 << 20);
 
+  /**
+   * Clients otherwise learn of a failed leader's successor only when their next connection attempt
+   * times out.
+   */
+  private static final int METADATA_MAX_AGE_MS = 250;
+
   /** Users may set how to connect. The other properties decide durability and order. */
   private static final Pattern SUPPORTED_KEYS =
       Pattern.compile(
@@ -68,7 +74,7 @@ public final class ClientSettings {
             Map.entry("request.timeout.ms", 1_000),
             Map.entry("max.block.ms", 5_000),
             Map.entry("delivery.timeout.ms", 7_000 + getRequestTimeoutMs()),
-            Map.entry("metadata.max.idle.ms", Integer.MAX_VALUE)));
+            Map.entry("metadata.max.age.ms", METADATA_MAX_AGE_MS)));
   }
 
   KafkaConsumer<byte[], byte[]> createConsumer() {
@@ -83,6 +89,8 @@ public final class ClientSettings {
             "none",
             "allow.auto.create.topics",
             false,
+            "metadata.max.age.ms",
+            METADATA_MAX_AGE_MS,
             "fetch.max.wait.ms",
             2,
             "fetch.max.bytes",

@@ -15,27 +15,19 @@ public final class FailureTimeouts {
   public static final SortedMap<String, Integer> SETTINGS =
       Collections.unmodifiableSortedMap(
           new TreeMap<>(
-              Map.of(
-                  "broker.session.timeout.ms",
-                  1_250,
-                  "broker.heartbeat.interval.ms",
-                  200,
-                  "controller.quorum.fetch.timeout.ms",
-                  600,
-                  "controller.quorum.election.timeout.ms",
-                  300,
-                  "controller.quorum.election.backoff.max.ms",
-                  250,
-                  "controller.quorum.request.timeout.ms",
-                  300,
-                  "controller.socket.timeout.ms",
-                  500,
-                  "metadata.max.idle.interval.ms",
-                  100,
-                  "replica.fetch.backoff.ms",
-                  100,
-                  "replica.fetch.wait.max.ms",
-                  100)));
+              Map.ofEntries(
+                  Map.entry("broker.session.timeout.ms", 1_250),
+                  Map.entry("broker.heartbeat.interval.ms", 200),
+                  Map.entry("controller.quorum.fetch.timeout.ms", 600),
+                  Map.entry("controller.quorum.election.timeout.ms", 300),
+                  Map.entry("controller.quorum.election.backoff.max.ms", 250),
+                  Map.entry("controller.quorum.request.timeout.ms", 300),
+                  Map.entry("controller.socket.timeout.ms", 500),
+                  Map.entry("replica.fetch.backoff.ms", 100),
+                  Map.entry("replica.fetch.wait.max.ms", 100),
+                  // Acks also wait for a returning broker that is not in sync, if it was within
+                  // this time.
+                  Map.entry("replica.lag.time.max.ms", 1_500))));
 
   private FailureTimeouts() {}
 }

@@ -10,6 +10,7 @@ import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.HealthCheck.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,24 +18,19 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsResult;
-import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
-import org.apache.kafka.clients.admin.DescribeLogDirsResult;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 
 /** One round of checks that a Kafka cluster can keep the promises. It blocks. */
 final class KafkaHealth {
-  private static final int BROKER_TIMEOUT_MS = 1_000;
-  private static final long FULL_DISK_BYTES = 256 << 20;
+
   private static final long LOW_SPACE_BYTES = 2L << 30;
 
   private final Admin admin;
@@ -148,14 +144,12 @@ final class KafkaHealth {
             .map(id -> new ConfigResource(ConfigResource.Type.BROKER, id.toString()))
             .toList();
     DescribeConfigsResult settings =
-        admin.describeConfigs(resources, new DescribeConfigsOptions().timeoutMs(BROKER_TIMEOUT_MS));
-    DescribeLogDirsResult disks =
-        admin.describeLogDirs(brokerIds, new DescribeLogDirsOptions().timeoutMs(BROKER_TIMEOUT_MS));
-    checkFailureTimeouts(collectReplies(settings.values().values()));
-    collectReplies(disks.descriptions().values()).stream()
-        .flatMap(directories -> directories.values().stream())
-        .flatMapToLong(directory -> directory.usableBytes().stream())
-        .min()
+        admin.describeConfigs(
+            resources, new DescribeConfigsOptions().timeoutMs(KafkaCalls.BROKER_TIMEOUT_MS));
+
+    checkFailureTimeouts(KafkaCalls.collectReplies(settings.values().values()));
+    BrokerDisk.describeDisks(admin, topic.getName()).stream()
+        .min(Comparator.comparingLong(BrokerDisk::getBytesAboveReserve))
         .ifPresent(this::checkFreeSpace);
   }
 
@@ -180,29 +174,18 @@ final class KafkaHealth {
             + " on every broker and controller. Setting only some of them can cause outages.");
   }
 
-  private void checkFreeSpace(long leastFreeBytes) {
+  private void checkFreeSpace(BrokerDisk fullest) {
     addCheck(
         "free_space",
-        leastFreeBytes >= LOW_SPACE_BYTES
-            ? Outcome.PASSED
-            : leastFreeBytes >= FULL_DISK_BYTES ? Outcome.WARNING : Outcome.FAILED,
-        "the fullest disk has " + (leastFreeBytes >> 20) + " MiB free",
+        fullest.getBytesAboveReserve() < 0
+            ? Outcome.FAILED
+            : fullest.freeBytes() < LOW_SPACE_BYTES ? Outcome.WARNING : Outcome.PASSED,
+        "the fullest disk has " + (fullest.freeBytes() >> 20) + " MiB free",
         "Free or add disk space: a broker stops when its disk is full.");
   }
 
   private void addCheck(String name, Outcome outcome, String detail, String remedy) {
     checks.add(new HealthCheck(name, outcome, detail, outcome == Outcome.PASSED ? "" : remedy));
-  }
-
-  /** Leaves out brokers that do not answer; the count of replicas in sync reports those. */
-  private static <T> List<T> collectReplies(Collection<KafkaFuture<T>> replies) {
-    return replies.stream()
-        .flatMap(reply ->
-            KafkaCalls.toFuture(reply)
-                .thenApply(Stream::of)
-                .exceptionally(_ -> Stream.empty())
-                .join())
-        .toList();
   }
 
   private static String getValue(Config settings, String key) {

@@ -5,7 +5,6 @@ import dev.baton.common.UnavailableException;
 import dev.baton.kafka.fence.ChainAppender;
 import dev.baton.kafka.fence.ChainHeader;
 import dev.baton.kafka.fence.ChainReader;
-import dev.baton.kafka.fence.SharedLog;
 import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.metadata.PartitionSegments.Extent;
 import dev.baton.kafka.metadata.SegmentTable;
@@ -31,7 +30,7 @@ final class KafkaSegment implements SegmentReader {
   private final KafkaClients clients;
   private final LogTopic topic;
   private final SegmentTable table;
-  private final SharedLog log;
+  private final KafkaLog log;
   private final ChainReader chain;
 
   /** Where the segment starts, or -1 until the extent has been read. */
@@ -42,7 +41,7 @@ final class KafkaSegment implements SegmentReader {
     this.clients = clients;
     this.topic = topic;
     this.table = table;
-    log = clients.openLog(topic.getPartition(id));
+    log = new KafkaLog(topic.getPartition(id), clients);
     chain = new ChainReader(log, id);
   }
 
@@ -51,7 +50,7 @@ final class KafkaSegment implements SegmentReader {
         "create",
         0,
         topic
-            .createOnce(clients.getAdmin())
+            .createOnce(clients.admin())
             .thenCompose(_ -> ChainAppender.openChain(log, id))
             .thenCompose(appender ->
                 table
@@ -65,7 +64,11 @@ final class KafkaSegment implements SegmentReader {
     return findEnd(
         "fence",
         0,
-        extent -> chain.fenceSegment(extent.firstOffset()).thenCompose(this::recordEnd));
+        extent -> {
+          // Otherwise the consumer would notice a failed leader only after the producer has.
+          log.connectConsumer();
+          return chain.fenceSegment(extent.firstOffset()).thenCompose(this::recordEnd);
+        });
   }
 
   CompletableFuture<Void> trim(long offset) {
@@ -163,7 +166,7 @@ final class KafkaSegment implements SegmentReader {
         ? CompletableFuture.allOf()
         : KafkaCalls.toFuture(
             clients
-                .getAdmin()
+                .admin()
                 .deleteRecords(
                     Map.of(
                         topic.getPartition(id), RecordsToDelete.beforeOffset(segments.logStart())))
@@ -174,7 +177,7 @@ final class KafkaSegment implements SegmentReader {
     TopicPartition partition = topic.getPartition(id);
     return KafkaCalls.toFuture(
             clients
-                .getAdmin()
+                .admin()
                 .listOffsets(Map.of(partition, OffsetSpec.latest()))
                 .partitionResult(partition))
         .thenApply(info -> info.offset());
@@ -189,7 +192,7 @@ final class KafkaSegment implements SegmentReader {
     return result.exceptionallyAsync(
         failure -> {
           try {
-            topic.verifyIdentity(clients.getAdmin());
+            topic.verifyIdentity(clients.admin());
             verifyLogEnd(confirmedEnd);
           } catch (KafkaException | UnavailableException _) {
             // Without an answer there is no evidence of a mismatch.

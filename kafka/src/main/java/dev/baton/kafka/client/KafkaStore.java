@@ -39,10 +39,11 @@ public final class KafkaStore implements SegmentStore {
             logCluster.address(), PeerSecurity.createClientProperties(cluster.credentials()));
     AtomicBoolean isRunByBaton = new AtomicBoolean(nodes.listValues().stream().anyMatch(isBroker));
     clients =
-        new KafkaClients(
+        KafkaClients.openClients(
             isRunByBaton.get()
                 ? peerSettings
-                : new ClientSettings(logCluster.address(), logCluster.clientProperties()));
+                : new ClientSettings(logCluster.address(), logCluster.clientProperties()),
+            topic.getName());
     subscription =
         nodes.addListener(name -> {
           if (nodes.getValue(name).filter(isBroker).isPresent() && !isRunByBaton.getAndSet(true)) {
@@ -86,7 +87,7 @@ public final class KafkaStore implements SegmentStore {
   @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return CompletableFuture.supplyAsync(
-        new KafkaHealth(clients.getAdmin(), topic)::runChecks, Thread::startVirtualThread);
+        new KafkaHealth(clients.admin(), topic)::runChecks, Thread::startVirtualThread);
   }
 
   @Override
@@ -103,7 +104,7 @@ public final class KafkaStore implements SegmentStore {
   private synchronized void replaceClients(ClientSettings settings) {
     if (!isClosed) {
       KafkaClients previous = clients;
-      clients = new KafkaClients(settings);
+      clients = KafkaClients.openClients(settings, topic.getName());
       previous.close();
     }
   }

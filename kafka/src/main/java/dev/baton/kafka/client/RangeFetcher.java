@@ -116,12 +116,18 @@ final class RangeFetcher implements Service {
       // Another read was submitted.
     } catch (InterruptException e) {
       throw e;
-    } catch (KafkaException e) {
-      Set<TopicPartition> affected =
-          e instanceof InvalidOffsetException invalid ? invalid.partitions() : pending.keySet();
-      affected.stream()
+    } catch (InvalidOffsetException e) {
+      e.partitions().stream()
           .filter(pending::containsKey)
           .forEach(partition -> getReads(partition).element().result().completeExceptionally(e));
+    } catch (KafkaException e) {
+      // The consumer would keep a corrupt response, and fail again without fetching.
+      consumer.unsubscribe();
+      assignment.clear();
+      pending.values().stream()
+          .flatMap(Queue::stream)
+          .forEach(read -> read.result().completeExceptionally(e));
+      pending.clear();
     }
   }
 

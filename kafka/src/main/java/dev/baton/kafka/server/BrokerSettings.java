@@ -39,6 +39,10 @@ final class BrokerSettings {
                 "auto.create.topics.enable",
                 "false"));
     FailureTimeouts.SETTINGS.forEach((key, timeoutMs) -> properties.put(key, timeoutMs.toString()));
+    // After a network cut, these replace the connections that TCP would retry only much later.
+    properties.put("socket.connection.setup.timeout.ms", "1000");
+    properties.put("socket.connection.setup.timeout.max.ms", "2000");
+    properties.put("replica.socket.timeout.ms", "5000");
     addListeners(properties, settings, self);
     addSecurity(properties, credentials);
     addResourceLimits(properties);

@@ -1,13 +1,24 @@
 package dev.baton.kafka.server;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.baton.common.ClusterCredentials;
+import dev.baton.common.Conditions;
+import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.FsyncAssertions;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.SegmentStoreContract;
 import dev.baton.log.segment.TestSegments;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +52,49 @@ class KafkaContractTest extends SegmentStoreContract {
         writerStore.createSegment(id).join(),
         directory,
         "baton-blue-test-" + id.partition() + "/\\d+\\.log");
+  }
+
+  @Test
+  void aCorruptRecordIsReadableOnceItsFileIsRestored() throws IOException {
+    SegmentId id = TestSegments.createId();
+    List<SegmentRecord> appended =
+        TestSegments.appendRecords(writerStore.createSegment(id).join(), 1, 1_000);
+    long end = TestSegments.getEnd(appended);
+    TestBrokers.waitUntilInSync(otherStore);
+    invertLastByte(id);
+    try {
+      assertThatThrownBy(() -> TestSegments.readRecords(otherStore, id, end - 1, end))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("corrupt");
+    } finally {
+      invertLastByte(id);
+    }
+    Conditions.waitUntil(
+        "the record is readable",
+        TestBrokers.TIMEOUT,
+        () ->
+            otherStore
+                .openReader(id)
+                .readRecords(end - 1, end, 1)
+                .handle((_, failure) -> failure == null)
+                .join());
+    TestSegments.assertReadable(otherStore, id, appended);
+  }
+
+  private static void invertLastByte(SegmentId id) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      try (Stream<Path> files =
+          Files.list(brokers.getDisk(index).resolve("kafka/baton-blue-test-" + id.partition()))) {
+        Path file =
+            files
+                .filter(path -> path.toString().endsWith(".log"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length - 1] ^= -1;
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+      }
+    }
   }
 
   @Override

@@ -121,6 +121,13 @@ final class TestBrokers implements AutoCloseable {
     return store;
   }
 
+  static void waitUntilInSync(SegmentStore store) {
+    Conditions.waitUntil(
+        "all three replicas are in sync",
+        TIMEOUT,
+        () -> store.checkHealth().join().toString().contains("has 3 replicas in sync"));
+  }
+
   void closeStores() {
     clients.forEach(Service::close);
     clients.clear();

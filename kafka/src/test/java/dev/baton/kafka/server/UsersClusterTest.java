@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -98,11 +99,37 @@ class UsersClusterTest {
   }
 
   @Test
+  void preflightMeasuresTheDisksOfTheTopic() {
+    assertThat(awaitResult(openStore("measured").checkHealth()))
+        .filteredOn(check -> check.name().equals("free_space"))
+        .singleElement()
+        .matches(check -> check.detail().matches("the fullest disk has [1-9]\\d* MiB free"));
+  }
+
+  @Test
+  void everyThirdPartitionCoversAllLeadersAndEachLeaderHasBothSuccessors() {
+    openStore("spread");
+    List<List<Integer>> replicas =
+        awaitReply(admin.describeTopics(List.of("baton-spread-test")).allTopicNames())
+            .get("baton-spread-test")
+            .partitions()
+            .stream()
+            .map(partition -> partition.replicas().stream().map(broker -> broker.id()).toList())
+            .toList();
+    assertThat(Set.copyOf(replicas)).hasSize(6);
+    assertThat(
+            IntStream.range(0, replicas.size() / 3)
+                .mapToObj(index -> replicas.get(3 * index).getFirst()))
+        .contains(1, 2, 3);
+  }
+
+  @Test
   void preflightRefusesMissingRacksAndWarnsOfDefaultTimeouts() {
     SegmentStore store = brokers.openStore("stock", stockAddress, Map.of());
     assertThat(waitForCheck(store, "zones", Outcome.FAILED).remedy()).contains("broker.rack");
     assertThat(waitForCheck(store, "failure_timeouts", Outcome.WARNING).detail())
-        .contains("longer than 5 s", "broker.session.timeout.ms=9000");
+        .contains(
+            "longer than 5 s", "broker.session.timeout.ms=9000", "replica.lag.time.max.ms=30000");
     assertThatThrownBy(() -> awaitResult(store.createSegment(TestSegments.createId())))
         .hasMessageContaining("3 racks");
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ClusterCredentials;
-import dev.baton.common.Conditions;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
@@ -46,10 +45,7 @@ class WipedBrokerTest {
       assertThatThrownBy(() -> wiped.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
       CompletableFuture.allOf(brokers.startBroker(1), lagging, wiped).join();
-      Conditions.waitUntil(
-          "all three replicas are in sync",
-          TestBrokers.TIMEOUT,
-          () -> awaitResult(store.checkHealth()).toString().contains("has 3 replicas in sync"));
+      TestBrokers.waitUntilInSync(store);
       assertThat(awaitResult(store.fenceSegment(id))).isEqualTo(TestSegments.getEnd(appended));
       TestSegments.assertReadable(store, id, appended);
     }

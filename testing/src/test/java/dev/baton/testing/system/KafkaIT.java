@@ -57,8 +57,31 @@ class KafkaIT {
     nodes.resumeNodes(frozen);
     nodes.waitUntilReady(nodes.listAll());
 
+    if (targetEngine.equals("kafka")) {
+      rollBackWhileBrokersRejoin(load);
+    }
+
     load.assertPromises(cluster.getConsumerOutput(CONSUMER));
     nodes.assertRunning(nodes.listAll());
+  }
+
+  private void rollBackWhileBrokersRejoin(CheckedLoad load) throws Exception {
+    NodeFaults nodes = cluster.nodes();
+    String id = cluster.admin().startSlowSwitch("green");
+    List<String> zone = nodes.listZone(cluster.admin().findLeader().zone());
+    nodes.freezeNodes(zone);
+    load.waitForAcks();
+    nodes.resumeNodes(zone);
+    rollBack(id);
+    nodes.waitUntilReady(nodes.listAll());
+
+    id = cluster.admin().startSlowSwitch("green");
+    zone = nodes.listZone(cluster.admin().findLeader().zone());
+    nodes.killNodes(zone);
+    load.waitForAcks();
+    nodes.launchNodes(zone);
+    rollBack(id);
+    nodes.waitUntilReady(nodes.listAll());
   }
 
   private void rollBack(String id) {

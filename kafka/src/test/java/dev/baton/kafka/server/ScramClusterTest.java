@@ -1,0 +1,140 @@
+package dev.baton.kafka.server;
+
+import static dev.baton.kafka.client.KafkaCalls.awaitReply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.Conditions;
+import dev.baton.common.Futures;
+import dev.baton.common.TestPorts;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.TestSegments;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A user's cluster with Kafka's default settings and SCRAM authentication. */
+@Timeout(180)
+class ScramClusterTest {
+  /** More than a client has producers. */
+  private static final int SEGMENT_COUNT = 16;
+
+  private final List<KafkaServer> servers = new ArrayList<>();
+  private final String controllerAddress = reserveAddress();
+  private String adminAddress;
+  private String clientAddress;
+
+  @BeforeEach
+  void startBrokers(@TempDir Path directory) {
+    Uuid clusterId = Uuid.randomUuid();
+    for (int id = 1; id <= 3; id++) {
+      adminAddress = reserveAddress();
+      clientAddress = reserveAddress();
+      servers.add(
+          new KafkaServer(
+              Map.ofEntries(
+                  Map.entry("node.id", Integer.toString(id)),
+                  Map.entry("broker.rack", "rack-" + id),
+                  Map.entry("process.roles", id == 1 ? "broker,controller" : "broker"),
+                  Map.entry("log.dirs", directory.resolve("broker-" + id).toString()),
+                  Map.entry("log.cleaner.dedupe.buffer.size", Integer.toString(2 << 20)),
+                  Map.entry(
+                      "listeners",
+                      "PLAINTEXT://%s,SASL_PLAINTEXT://%s".formatted(adminAddress, clientAddress)
+                          + (id == 1 ? ",CONTROLLER://" + controllerAddress : "")),
+                  Map.entry(
+                      "listener.security.protocol.map",
+                      "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT"),
+                  Map.entry("sasl.enabled.mechanisms", "SCRAM-SHA-512"),
+                  Map.entry(
+                      "listener.name.sasl_plaintext.scram-sha-512.sasl.jaas.config",
+                      ScramLoginModule.class.getName() + " required;"),
+                  Map.entry("controller.listener.names", "CONTROLLER"),
+                  Map.entry("controller.quorum.voters", "1@" + controllerAddress)),
+              clusterId));
+    }
+  }
+
+  @AfterEach
+  void stopBrokers() {
+    servers.reversed().forEach(KafkaServer::close);
+  }
+
+  @Test
+  void appendsResumeAfterAFailedAuthentication(@TempDir Path directory) {
+    try (TestBrokers baton = new TestBrokers(directory, new ClusterCredentials("secret", null))) {
+      setPassword("expected");
+      SegmentStore store = openStore(baton, "expected");
+      setPassword("changed");
+      openStore(baton, "changed");
+      assertThat(createSegments(store))
+          .anyMatch(outcome -> outcome.contains("Authentication failed"));
+
+      setPassword("expected");
+      Conditions.waitUntil(
+          "every producer appends",
+          TestBrokers.TIMEOUT,
+          () -> createSegments(store).stream().allMatch("created"::equals));
+    }
+  }
+
+  /** Returns "created" or the failure for each segment. */
+  private static List<String> createSegments(SegmentStore store) {
+    return Futures.awaitResult(
+        Futures.collectAll(
+            Stream.generate(TestSegments::createId)
+                .limit(SEGMENT_COUNT)
+                .map(id ->
+                    store
+                        .createSegment(id)
+                        .thenApply(_ -> "created")
+                        .exceptionally(Throwable::toString))
+                .toList()));
+  }
+
+  private SegmentStore openStore(TestBrokers baton, String password) {
+    return TestBrokers.waitUntilHealthy(
+        baton.openStore(
+            "scram",
+            clientAddress,
+            Map.of(
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "SCRAM-SHA-512",
+                "sasl.jaas.config",
+                "%s required username=baton password=%s;"
+                    .formatted(ScramLoginModule.class.getName(), password))));
+  }
+
+  private void setPassword(String password) {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", adminAddress))) {
+      awaitReply(
+          admin
+              .alterUserScramCredentials(
+                  List.of(
+                      new UserScramCredentialUpsertion(
+                          "baton",
+                          new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4_096),
+                          password)))
+              .all());
+    }
+  }
+
+  private static String reserveAddress() {
+    return "127.0.0.1:" + TestPorts.reservePort();
+  }
+}
