@@ -2,7 +2,6 @@ package dev.baton.block;
 
 import dev.baton.common.CorruptDataException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ public final class Block {
   private final int chunksStart;
   private final int[] entryOffsets;
   private final int[] nameOffsets;
-  private final int[] nameLengths;
+  private final int[] nameTags;
   private volatile byte @Nullable [] sharedText;
 
   /** {@code prefix} has the first bytes of the block, at least its header. */
@@ -65,7 +64,7 @@ public final class Block {
     int columnCount = entries.readCount();
     entryOffsets = new int[columnCount];
     nameOffsets = new int[columnCount];
-    nameLengths = new int[columnCount];
+    nameTags = new int[columnCount];
     indexEntries(entries);
   }
 
@@ -121,15 +120,11 @@ public final class Block {
   /** Returns a field's columns: one for each type that it has here. Their rows are disjoint. */
   public List<Column> findColumns(byte[] utf8Name) {
     List<Column> found = new ArrayList<>(1);
-    for (int i = BlockFormat.SYSTEM_COLUMN_COUNT; i < nameLengths.length; i++) {
-      if (nameLengths[i] == utf8Name.length
-          && Arrays.equals(
-              directory,
-              nameOffsets[i],
-              nameOffsets[i] + nameLengths[i],
-              utf8Name,
-              0,
-              utf8Name.length)) {
+    int nameTag = BlockFormat.computeNameTag(utf8Name, 0, utf8Name.length);
+    for (int i = BlockFormat.SYSTEM_COLUMN_COUNT; i < nameTags.length; i++) {
+      if (nameTags[i] == nameTag
+          && (BlockFormat.isStandardName(nameTag)
+              || Bytes.isEqual(directory, nameOffsets[i], utf8Name, 0, utf8Name.length))) {
         found.add(getColumn(i));
       }
     }
@@ -183,9 +178,9 @@ public final class Block {
     for (int i = 0; i < entryOffsets.length; i++) {
       entryOffsets[i] = entries.offset();
       entries.skipBytes(1);
-      nameLengths[i] = entries.readCount();
+      nameTags[i] = entries.readCount();
       nameOffsets[i] = entries.offset();
-      entries.skipBytes(nameLengths[i]);
+      entries.skipBytes(BlockFormat.isStandardName(nameTags[i]) ? 0 : nameTags[i] / 2);
       entries.skipBytes(entries.readCount());
     }
   }

@@ -29,4 +29,14 @@ final class BlockFormat {
   static final int PART_KIND_BITS = 2;
 
   private BlockFormat() {}
+
+  /** Returns twice the index of a standard name plus one, or else twice the name's length. */
+  static int computeNameTag(byte[] name, int offset, int length) {
+    int index = StandardNames.findIndex(name, offset, length);
+    return index < 0 ? 2 * length : 2 * index + 1;
+  }
+
+  static boolean isStandardName(int nameTag) {
+    return (nameTag & 1) != 0;
+  }
 }

@@ -61,8 +61,11 @@ final class BlockWriter {
     flagsOffset = directory.size();
     isFilteredField = BloomFilter.isFilteredField(name, nameOffset, nameLength);
     directory.writeByte(0);
-    directory.writeVarint(nameLength);
-    directory.writeBytes(name, nameOffset, nameLength);
+    int nameTag = BlockFormat.computeNameTag(name, nameOffset, nameLength);
+    directory.writeVarint(nameTag);
+    if (!BlockFormat.isStandardName(nameTag)) {
+      directory.writeBytes(name, nameOffset, nameLength);
+    }
     body.setSize(0);
   }
 

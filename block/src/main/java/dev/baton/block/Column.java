@@ -31,11 +31,18 @@ public final class Column {
 
   Column(Block block, ByteReader entry) {
     this.block = block;
-    nameBytes = entry.array();
     flags = entry.readByte();
-    nameLength = entry.readCount();
-    nameOffset = entry.offset();
-    entry.skipBytes(nameLength);
+    int nameTag = entry.readCount();
+    if (BlockFormat.isStandardName(nameTag)) {
+      nameBytes = StandardNames.getName(nameTag / 2);
+      nameOffset = 0;
+      nameLength = nameBytes.length;
+    } else {
+      nameBytes = entry.array();
+      nameOffset = entry.offset();
+      nameLength = nameTag / 2;
+      entry.skipBytes(nameLength);
+    }
     entry.readCount(); // The body's length serves only to skip it.
     valueCount = isDense() ? block.rowCount() : entry.readCount();
     if (valueCount == 0) {

@@ -8,7 +8,8 @@
  * block     = header directory chunk* text
  * header    = crc32c:4 'B' version:1 rowCount:4 minTimeNs:8 maxTimeNs:8 decodedBytes:4
  *             directoryLength:4 storedTextLength:4 textLength:4 textCrc32c:4
- * directory = columnCount (flags:1 nameLength name bodyLength body)*
+ * directory = columnCount (flags:1 name bodyLength body)*
+ * name      = (length*2) bytes | (index*2 + 1)      an index into StandardNames
  * text      = medium-sized dictionaries      one zstd frame, unless both lengths are equal
  * body      = [valueCount part(row gaps)]    if sparse; a count of 0 ends the body
  *             ([scale:1] min [max-min part(values)]

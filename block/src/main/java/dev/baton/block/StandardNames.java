@@ -1,0 +1,61 @@
+package dev.baton.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+
+/**
+ * A static dictionary of field names, which a block stores as indexes: those of the OTLP mapping,
+ * then every attribute of OpenTelemetry's semantic conventions 1.45. The list is part of the
+ * format, so a change to it needs a new version.
+ */
+final class StandardNames {
+  private static final byte[][] NAMES = readNames();
+
+  /** Open addressing; a slot holds an index plus one. */
+  private static final short[] SLOTS = new short[4096];
+
+  static {
+    for (int index = 0; index < NAMES.length; index++) {
+      SLOTS[findSlot(NAMES[index], 0, NAMES[index].length)] = (short) (index + 1);
+    }
+  }
+
+  private StandardNames() {}
+
+  /** Returns a name as UTF-8, which the caller must not modify. */
+  static byte[] getName(int index) {
+    return NAMES[index];
+  }
+
+  /** Returns the index of a UTF-8 name, or -1. */
+  static int findIndex(byte[] name, int offset, int length) {
+    return SLOTS[findSlot(name, offset, length)] - 1;
+  }
+
+  private static int findSlot(byte[] name, int offset, int length) {
+    int slot = Bytes.computeChecksum(name, offset, length) & (SLOTS.length - 1);
+    for (; SLOTS[slot] != 0; slot = (slot + 1) & (SLOTS.length - 1)) {
+      byte[] candidate = NAMES[SLOTS[slot] - 1];
+      if (candidate.length == length && Bytes.isEqual(candidate, 0, name, offset, length)) {
+        break;
+      }
+    }
+    return slot;
+  }
+
+  private static byte[][] readNames() {
+    try (InputStream input =
+        requireNonNull(StandardNames.class.getResourceAsStream("standard-names.txt"))) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .map(name -> name.getBytes(UTF_8))
+          .toArray(byte[][]::new);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
