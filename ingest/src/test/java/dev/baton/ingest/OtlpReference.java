@@ -227,8 +227,10 @@ final class OtlpReference {
 
   private void addPoint(String metricName, Message point) {
     Map<String, Object> fields = new HashMap<>();
+    boolean hasNoRecordedValue = ((int) findField(point, "flags") & 1) != 0;
     for (FieldDescriptor field : point.getDescriptorForType().getFields()) {
-      if (COMMON_POINT_FIELDS.contains(field.getName())
+      if (hasNoRecordedValue
+          || COMMON_POINT_FIELDS.contains(field.getName())
           || (field.hasPresence() && !point.hasField(field))) {
         continue;
       }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.block.Block;
 import dev.baton.block.EventJsonWriter;
+import dev.baton.common.EventJson;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.BodyDecoder;
@@ -76,7 +77,7 @@ public final class TestBatches {
         throw new UncheckedIOException(e);
       }
       events.add(
-          Json.parse(text.toByteArray(), ObjectNode.class)
+          ((ObjectNode) EventJson.parseTree(text.toByteArray()))
               .retain("dataset", "time", "samplerate", "data"));
     }
     return events;

@@ -40,7 +40,7 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
         case SEVERITY_NUMBER -> putSeverity((int) input.readVarint());
         case SEVERITY_TEXT -> fields.copyString(Field.SEVERITY_TEXT);
         case BODY -> fields.copyAnyValue(fields.resolveField(Field.BODY));
-        case TRACE_ID -> fields.copyId(Field.TRACE_ID, FieldWriter.TRACE_ID_BYTES);
+        case TRACE_ID -> copyValidId(Field.TRACE_ID, FieldWriter.TRACE_ID_BYTES);
         case SPAN_ID -> copySpanId();
         case EVENT_NAME -> fields.copyString(Field.EVENT_NAME);
         default -> input.skipField(tag);
@@ -55,9 +55,21 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
   }
 
   private void copySpanId() {
-    if (fields.copyId(Field.PARENT_ID, FieldWriter.SPAN_ID_BYTES) != FieldWriter.NO_ID) {
+    if (copyValidId(Field.PARENT_ID, FieldWriter.SPAN_ID_BYTES)) {
       sink.markSelfIdentifying();
     }
+  }
+
+  /** Returns false for an invalid ID, which OTLP defines as a record without a trace or span. */
+  private boolean copyValidId(Field field, int expectedLength) {
+    int start = input.position();
+    int length = input.readLength();
+    if (length != expectedLength) {
+      input.skipBytes(length);
+      return false;
+    }
+    input.rewindTo(start);
+    return fields.copyId(field, expectedLength) != FieldWriter.NO_ID;
   }
 
   private void putSeverity(int number) {

@@ -26,6 +26,9 @@ final class MetricDecoder implements RecordDecoder {
   private static final int POINT_START_TIME = 2 * FIELD + FIXED64;
   private static final int POINT_TIME = 3 * FIELD + FIXED64;
 
+  /** The flag of a data point that marks a gap in its series, and whose measures are undefined. */
+  private static final int NO_RECORDED_VALUE = 1;
+
   private static final int MAX_NAME_BYTES = 4_096;
   private static final List<byte[]> TEMPORALITIES =
       RecordDecoder.encodeNames("delta", "cumulative");
@@ -121,9 +124,12 @@ final class MetricDecoder implements RecordDecoder {
     if (startTimeNs != 0) {
       putUnsigned(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
     }
-    for (int i = 0; i < measureFields.length; i++) {
-      input.rewindTo(start);
-      copyMeasure(type.measures().get(i), measureFields[i]);
+    long flags = input.seekFieldFrom(start, type.flagsTag()) ? input.readVarint() : 0;
+    if ((flags & NO_RECORDED_VALUE) == 0) {
+      for (int i = 0; i < measureFields.length; i++) {
+        input.rewindTo(start);
+        copyMeasure(type.measures().get(i), measureFields[i]);
+      }
     }
     if (input.seekFieldFrom(start, type.exemplarsTag())) {
       input.rewindTo(start);

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /** The layout of the data points of one type of metric. */
-record MetricType(String name, int attributesTag, int exemplarsTag, List<Measure> measures) {
+record MetricType(
+    String name, int attributesTag, int exemplarsTag, int flagsTag, List<Measure> measures) {
   /** How a measure is encoded. */
   enum Encoding {
     /** Absent means 0, as for the next two. */
@@ -46,14 +47,21 @@ record MetricType(String name, int attributesTag, int exemplarsTag, List<Measure
   static final Map<Integer, MetricType> BY_TAG =
       Map.of(
           5 * FIELD + BYTES,
-              new MetricType("gauge", 7 * FIELD + BYTES, 5 * FIELD + BYTES, NUMBER_MEASURES),
+              new MetricType(
+                  "gauge",
+                  7 * FIELD + BYTES,
+                  5 * FIELD + BYTES,
+                  8 * FIELD + VARINT,
+                  NUMBER_MEASURES),
           7 * FIELD + BYTES,
-              new MetricType("sum", 7 * FIELD + BYTES, 5 * FIELD + BYTES, NUMBER_MEASURES),
+              new MetricType(
+                  "sum", 7 * FIELD + BYTES, 5 * FIELD + BYTES, 8 * FIELD + VARINT, NUMBER_MEASURES),
           9 * FIELD + BYTES,
               new MetricType(
                   "histogram",
                   9 * FIELD + BYTES,
                   8 * FIELD + BYTES,
+                  10 * FIELD + VARINT,
                   List.of(
                       new Measure(4, ".count", Encoding.COUNT),
                           new Measure(5, ".sum", Encoding.OPTIONAL_DOUBLE),
@@ -66,6 +74,7 @@ record MetricType(String name, int attributesTag, int exemplarsTag, List<Measure
                   "exponential_histogram",
                   1 * FIELD + BYTES,
                   11 * FIELD + BYTES,
+                  10 * FIELD + VARINT,
                   List.of(
                       new Measure(4, ".count", Encoding.COUNT),
                       new Measure(5, ".sum", Encoding.OPTIONAL_DOUBLE),
@@ -81,6 +90,7 @@ record MetricType(String name, int attributesTag, int exemplarsTag, List<Measure
                   "summary",
                   7 * FIELD + BYTES,
                   NO_TAG,
+                  8 * FIELD + VARINT,
                   List.of(
                       new Measure(4, ".count", Encoding.COUNT),
                       new Measure(5, ".sum", Encoding.DOUBLE),
