@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.baton.common.EventJson;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
@@ -164,8 +165,8 @@ public final class ApiClient {
    */
   private static JsonNode parseReply(byte[] body) {
     try {
-      return Json.MAPPER.readTree(body);
-    } catch (IOException _) {
+      return EventJson.parseTree(body);
+    } catch (InvalidInputException _) {
       return TextNode.valueOf(new String(body, UTF_8));
     }
   }

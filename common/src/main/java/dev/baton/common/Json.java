@@ -2,6 +2,7 @@ package dev.baton.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.cfg.MapperBuilder;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -17,10 +19,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** The JSON conventions: snake_case fields, lower-case enums, no nulls, no unknown fields. */
+/**
+ * The JSON conventions: snake_case fields, lower-case enums, no nulls, no unknown or repeated
+ * fields.
+ */
 public final class Json {
   public static final ObjectMapper MAPPER = buildMapper(JsonMapper.builder());
 
@@ -36,6 +42,7 @@ public final class Json {
         .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
         .configure(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, true)
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .build();
   }
@@ -60,7 +67,11 @@ public final class Json {
    */
   public static <T> T parse(ObjectMapper mapper, byte[] bytes, Class<T> type) {
     try {
-      T value = mapper.readValue(bytes, type);
+      T value =
+          mapper
+              .readerFor(type)
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .readValue(bytes);
       if (value == null) {
         throw new InvalidInputException("the document must not be null");
       }
@@ -92,6 +103,8 @@ public final class Json {
                   .formatted(invalid.getValue(), describeType(invalid.getTargetType()));
           case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
               "expected " + describeType(mismatch.getTargetType());
+          case InvalidDefinitionException invalid when invalid.getType().isArrayType() ->
+              "expected an array";
           default ->
               error.getCause() instanceof InvalidInputException cause
                   ? String.valueOf(cause.getMessage())
@@ -106,6 +119,9 @@ public final class Json {
     }
     if (type.isRecord() || Map.class.isAssignableFrom(type)) {
       return "one object";
+    }
+    if (List.of(int.class, long.class, Integer.class, Long.class).contains(type)) {
+      return "an integer";
     }
     String description =
         type.isEnum()

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.block.Block;
 import dev.baton.block.EventJsonWriter;
+import dev.baton.common.EventJson;
 import dev.baton.common.Json;
 import dev.baton.log.LoggedBatch;
 import java.io.ByteArrayOutputStream;
@@ -58,7 +59,7 @@ public final class EventBatch {
     try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
       writeEvent(json, writer, row);
       json.flush();
-      JsonNode event = Json.MAPPER.readTree(bytes.toByteArray());
+      JsonNode event = EventJson.parseTree(bytes.toByteArray());
       return new Event(
           environment,
           partition,

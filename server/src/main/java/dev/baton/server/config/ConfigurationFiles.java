@@ -2,7 +2,6 @@ package dev.baton.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -18,10 +17,7 @@ import java.nio.file.Path;
 /** Reads and writes the YAML files that describe a cluster and its nodes. */
 public final class ConfigurationFiles {
   private static final ObjectMapper YAML =
-      Json.buildMapper(
-          YAMLMapper.builder()
-              .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
+      Json.buildMapper(YAMLMapper.builder().disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER));
 
   private ConfigurationFiles() {}
 
