@@ -17,6 +17,7 @@ import dev.baton.node.ClusterAccess;
 import dev.baton.node.LogEngine;
 import dev.baton.transport.http.HttpResponse;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves {@code /admin/log-clusters}. */
+/** Serves {@code /admin/log-clusters}. Names are lower-cased, as in a topology. */
 public final class LogClusterApi {
   /** {@code clientProperties} is untyped so that no parse error quotes a secret. */
   record Registration(
@@ -39,7 +40,7 @@ public final class LogClusterApi {
   record RetirementRefusal(String error, List<String> neededBy) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogClusterApi.class);
-  private static final Pattern NAME_FORMAT = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
+  private static final Pattern NAME_FORMAT = Pattern.compile("[a-z0-9][a-z0-9_.-]{0,62}");
 
   private final ClusterAccess cluster;
   private final MetadataStore metadata;
@@ -65,7 +66,7 @@ public final class LogClusterApi {
     router.addRoute(
         "POST",
         "/log-clusters/{name}/retire",
-        request -> retireLogCluster(request.pathParameter("name")));
+        request -> retireLogCluster(request.pathParameter("name").toLowerCase(Locale.ROOT)));
   }
 
   private List<LogClusterView> listLogClusters() {
@@ -116,7 +117,7 @@ public final class LogClusterApi {
   }
 
   private static LogCluster validateRegistration(Registration registration) {
-    String name = requireField("name", registration.name());
+    String name = requireField("name", registration.name()).toLowerCase(Locale.ROOT);
     if (!NAME_FORMAT.matcher(name).matches()) {
       throw new InvalidInputException("name \"%s\" must match %s".formatted(name, NAME_FORMAT));
     }

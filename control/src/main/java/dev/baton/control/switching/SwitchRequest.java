@@ -3,6 +3,7 @@ package dev.baton.control.switching;
 import dev.baton.common.InvalidInputException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public record SwitchRequest(
     if (target == null) {
       throw new InvalidInputException("target is required");
     }
+    target = target.toLowerCase(Locale.ROOT);
     if (maxWaveSize != null && maxWaveSize < 1) {
       throw new InvalidInputException("max_wave_size " + maxWaveSize + " must be at least 1");
     }

@@ -165,12 +165,12 @@ class SwitchOperationsIT {
         0,
         "log-cluster",
         "register",
-        "red",
+        "Red",
         "--engine",
         "bookkeeper",
         "--address",
         CLUSTER.local().readTopology().describeLogCluster("red").address());
-    assertThat(runCommand(0, "switch", "start", "red", "--dry-run"))
+    assertThat(runCommand(0, "switch", "start", "RED", "--dry-run"))
         .contains("trial_load", "Passed");
     Conditions.waitUntil(
         "both consumers are registered",
