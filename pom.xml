@@ -36,6 +36,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Callbacks end most future chains here, and records carry byte arrays to avoid copies. -->
     <errorprone.checks>-Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</errorprone.checks>
+    <errorprone.module.checks/>
   </properties>
 
   <dependencyManagement>
@@ -238,6 +239,14 @@
 
   <profiles>
     <profile>
+      <!-- bin/test activates it, so that a change to the product cannot break an experiment. -->
+      <id>experiments</id>
+      <modules>
+        <module>experiments/peers/pom.xml</module>
+        <module>experiments/pom.xml</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Error Prone on all code and NullAway on main code; -Dquick turns both off. -->
       <id>lint</id>
       <activation>
@@ -273,7 +282,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.baton</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.checks} ${errorprone.module.checks} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.baton</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -281,7 +290,7 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=dev.baton</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.checks} ${errorprone.module.checks} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=dev.baton</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

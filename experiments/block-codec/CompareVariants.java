@@ -38,7 +38,8 @@ void main(String[] arguments) throws Exception {
       Object groups = measureCall(variant, "merge", "mergeBlocks", blocks, eventCount);
       measureCall(variant, "group_scan", "scanBlocks", groups, eventCount);
       addSample(variant, "bytes", (long) variant.callMethod("sumLengths", blocks) / eventCount);
-      addSample(variant, "group_bytes", (long) variant.callMethod("sumLengths", groups) / eventCount);
+      addSample(
+          variant, "group_bytes", (long) variant.callMethod("sumLengths", groups) / eventCount);
     }
   }
   IO.println("Per event, in CPU nanoseconds or bytes: median (worst) of " + PASS_COUNT + " passes");
@@ -57,12 +58,13 @@ void main(String[] arguments) throws Exception {
 
 Variant loadVariant(Path directory) throws Exception {
   List<URL> classPath = new ArrayList<>(List.of(directory.toUri().toURL()));
-  for (String entry : System.getProperty("java.class.path").split(File.pathSeparator)) {
+  for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
     if (entry.contains("baton-block")) {
       throw new IllegalArgumentException("the class path must not contain " + entry);
     }
   }
-  var loader = new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getSystemClassLoader());
+  var loader =
+      new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getSystemClassLoader());
   Constructor<?> constructor = loader.loadClass("BlockBenchmark").getDeclaredConstructor();
   constructor.setAccessible(true);
   return new Variant(directory.getFileName().toString(), constructor.newInstance());

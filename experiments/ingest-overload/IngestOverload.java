@@ -89,7 +89,7 @@ Void runConnection(Tenant tenant, long intervalMs) throws IOException, Interrupt
           .getOutputStream()
           .write(
               ByteBuffer.allocate(head.length() + body.length)
-                  .put(head.getBytes())
+                  .put(head.getBytes(StandardCharsets.UTF_8))
                   .put(body)
                   .array());
       int status = readResponse(input);
@@ -104,13 +104,13 @@ Void runConnection(Tenant tenant, long intervalMs) throws IOException, Interrupt
 }
 
 int readResponse(BufferedReader input) throws IOException {
-  int status = Integer.parseInt(input.readLine().split(" ")[1]);
+  int status = Integer.parseInt(input.readLine().split(" ", -1)[1]);
   long bodyBytes = 0;
   for (String line = input.readLine(); !line.isEmpty(); line = input.readLine()) {
     if (line.startsWith("content-length: ")) {
-      bodyBytes = Long.parseLong(line.split(" ")[1]);
+      bodyBytes = Long.parseLong(line.split(" ", -1)[1]);
     } else if (line.startsWith("baton-position: ")) {
-      LogPosition ack = LogPosition.parseHeader(line.split(" ")[1]).orElseThrow();
+      LogPosition ack = LogPosition.parseHeader(line.split(" ", -1)[1]).orElseThrow();
       lastAcks.merge(ack.partition(), ack, LogPosition::selectLater);
     }
   }

@@ -30,7 +30,8 @@ public class JobCost {
     JobState state = new JobState(JobState.Snapshot.EMPTY);
     state.applyRecord(new JobRecord.Tick(START_MS, 0, List.of()), START_MS);
     state.applyRecord(new JobRecord.RuleChanges(createGroups(model)), START_MS);
-    DeltaAccumulator accumulator = new DeltaAccumulator(state.plans(), new RowSelection(), new ResultBudget());
+    DeltaAccumulator accumulator =
+        new DeltaAccumulator(state.plans(), new RowSelection(), new ResultBudget());
     long workerNs = 0, stateNs = 0, maxStateNs = 0, byteCount = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {
@@ -44,9 +45,12 @@ public class JobCost {
           accumulator.addBatch(new LoggedBatch(null, 0, timeMs, batch), Long.MAX_VALUE);
         }
         PartitionProgress end = new PartitionProgress(Checkpoint.START, List.of());
-        commits.add(new Commit(partition, round + 1, round, end, state.getHorizon(), accumulator.drainDeltas()));
+        commits.add(
+            new Commit(
+                partition, round + 1, round, end, state.getHorizon(), accumulator.drainDeltas()));
       }
-      byte[] record = JobCodec.encodePayloads(new JobRecord.Tick(timeMs, 0, commits), new Random()).getFirst();
+      byte[] record =
+          JobCodec.encodePayloads(new JobRecord.Tick(timeMs, 0, commits), new Random()).getFirst();
       long committedNs = readCpuNs();
       state.applyRecord(JobCodec.decodeRecord(record, null), timeMs);
       workerNs += committedNs - startNs;
@@ -64,14 +68,22 @@ public class JobCost {
     }
     long countSum = 0;
     for (int index = 0; index < model.getRules().size(); index++) {
-      RuleStatus status = state.findStatus(model.getRules().get(index).environmentIndex(), "rule-" + index).orElseThrow();
+      RuleStatus status =
+          state
+              .findStatus(model.getRules().get(index).environmentIndex(), "rule-" + index)
+              .orElseThrow();
       countSum += status.eventCount() + status.goodCount();
     }
     System.out.printf(
         "workers %.0f ns/event; state %.0f ms/s (longest record %d ms); commits %.2f MB/s;"
             + " snapshot %d ms, %.1f MB; sum of counts %d%n",
-        workerNs / seconds / 2 / EVENTS_PER_COMMIT, stateNs / seconds / 1e6, maxStateNs / 1_000_000,
-        byteCount / seconds / 1e6, snapshotNs / 1_000_000, snapshot.length / 1e6, countSum);
+        workerNs / seconds / 2 / EVENTS_PER_COMMIT,
+        stateNs / seconds / 1e6,
+        maxStateNs / 1_000_000,
+        byteCount / seconds / 1e6,
+        snapshotNs / 1_000_000,
+        snapshot.length / 1e6,
+        countSum);
   }
 
   /** Returns half a second of traffic at 2 million events/s, by partition. */
@@ -86,10 +98,22 @@ public class JobCost {
     BatchEncoder encoder = new BatchEncoder(64 << 20);
     for (int eventCount = 0; eventCount < EVENTS_PER_COMMIT; ) {
       int environment = model.drawEnvironment(random);
-      var shape = new EventGenerator.BatchShape(WireFormat.OTLP_HTTP, Signal.SPANS, model.drawShape(random).eventCount(), false);
-      byte[] body = generator.generateBatch(eventCount, model.getServices(environment), shape, Instant.now()).body();
-      Batch batch = encoder.encodeBatch(new Submission(
-          environment, "", dev.baton.ingest.otlp.Signal.TRACES, Compression.NONE, new Slice(body, 0, body.length), 0));
+      var shape =
+          new EventGenerator.BatchShape(
+              WireFormat.OTLP_HTTP, Signal.SPANS, model.drawShape(random).eventCount(), false);
+      byte[] body =
+          generator
+              .generateBatch(eventCount, model.getServices(environment), shape, Instant.now())
+              .body();
+      Batch batch =
+          encoder.encodeBatch(
+              new Submission(
+                  environment,
+                  "",
+                  dev.baton.ingest.otlp.Signal.TRACES,
+                  Compression.NONE,
+                  new Slice(body, 0, body.length),
+                  0));
       int offset = random.nextInt(model.computePartitionCount(environment, partitionCount));
       batches.get((environment + offset) % partitionCount).add(batch);
       eventCount += batch.eventCount();
@@ -103,11 +127,16 @@ public class JobCost {
       GeneratedRule rule = model.getRules().get(index);
       var services = model.getServices(rule.environmentIndex());
       byte[] json = Json.toBytes(rule.toDefinition("rule-" + index, services));
-      RuleSpec spec = rule.isSlo() ? Json.parse(json, SloSpec.class) : Json.parse(json, TriggerSpec.class);
+      RuleSpec spec =
+          rule.isSlo() ? Json.parse(json, SloSpec.class) : Json.parse(json, TriggerSpec.class);
       groups
-          .computeIfAbsent(rule.environmentIndex(), id -> new RuleGroup(id, "environment-" + id, List.of(0), 0, 1, new ArrayList<>()))
+          .computeIfAbsent(
+              rule.environmentIndex(),
+              id -> new RuleGroup(id, "environment-" + id, List.of(0), 0, 1, new ArrayList<>()))
           .rules()
-          .add(new Rule("rule-" + index, 1, rule.getCollectionPath(services).split("/")[3], spec));
+          .add(
+              new Rule(
+                  "rule-" + index, 1, rule.getCollectionPath(services).split("/", -1)[3], spec));
     }
     return List.copyOf(groups.values());
   }

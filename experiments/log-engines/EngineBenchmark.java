@@ -41,15 +41,21 @@ class Segment {
   }
 
   void appendWaiting() {
-    if (isAppending || arrivalsNs.isEmpty() || System.nanoTime() - lastAppendNs < APPEND_INTERVAL_NS) return;
-    List<Long> group = Stream.generate(arrivalsNs::poll).limit(Math.min(arrivalsNs.size(), 200)).toList();
+    if (isAppending
+        || arrivalsNs.isEmpty()
+        || System.nanoTime() - lastAppendNs < APPEND_INTERVAL_NS) return;
+    List<Long> group =
+        Stream.generate(arrivalsNs::poll).limit(Math.min(arrivalsNs.size(), 200)).toList();
     isAppending = true;
     lastAppendNs = System.nanoTime();
-    loop.onCompletion(appender.appendRecord(Arrays.copyOf(randomBytes, group.size() * BATCH_BYTES)), offset -> {
-      group.forEach(arrivalNs -> ackMicros.recordValue((System.nanoTime() - arrivalNs) / 1000));
-      end = offset + 1;
-      isAppending = false;
-    }, _ -> failureCount++);
+    loop.onCompletion(
+        appender.appendRecord(Arrays.copyOf(randomBytes, group.size() * BATCH_BYTES)),
+        offset -> {
+          group.forEach(arrivalNs -> ackMicros.recordValue((System.nanoTime() - arrivalNs) / 1000));
+          end = offset + 1;
+          isAppending = false;
+        },
+        _ -> failureCount++);
   }
 
   void readConfirmed() {
@@ -58,15 +64,18 @@ class Segment {
       return;
     }
     long startNs = System.nanoTime();
-    loop.onCompletion(reader.readRecords(readOffset, end, 1 << 20), records -> {
-      readMicros.recordValue((System.nanoTime() - startNs) / 1000);
-      readOffset = records.getLast().offset() + 1;
-      if ((++readCount + id.partition()) % 20 == 0) store.trimSegment(id, readOffset);
-      loop.schedule(100, this::readConfirmed);
-    }, _ -> {
-      failureCount++;
-      readConfirmed();
-    });
+    loop.onCompletion(
+        reader.readRecords(readOffset, end, 1 << 20),
+        records -> {
+          readMicros.recordValue((System.nanoTime() - startNs) / 1000);
+          readOffset = records.getLast().offset() + 1;
+          if ((++readCount + id.partition()) % 20 == 0) store.trimSegment(id, readOffset);
+          loop.schedule(100, this::readConfirmed);
+        },
+        _ -> {
+          failureCount++;
+          readConfirmed();
+        });
   }
 }
 
@@ -76,12 +85,17 @@ void main(String[] arguments) throws Exception {
   double megabytesPerSecond = Double.parseDouble(arguments[2]);
   String signal = arguments[3];
   cluster = new LocalCluster(directory);
-  var connection = NodeFiles.load(new ClusterDirectory(directory).getConfigurationFile("ingest-1")).openConnection(new SimpleMeterRegistry());
+  var connection =
+      NodeFiles.load(new ClusterDirectory(directory).getConfigurationFile("ingest-1"))
+          .openConnection(new SimpleMeterRegistry());
   store = awaitResult(new RegisteredSegmentStores(connection.access()).getStore(logCluster));
   new Random().nextBytes(randomBytes);
-  List<Segment> segments = awaitResult(collectAll(IntStream.range(0, SEGMENT_COUNT).mapToObj(this::createSegment).toList()));
+  List<Segment> segments =
+      awaitResult(
+          collectAll(IntStream.range(0, SEGMENT_COUNT).mapToObj(this::createSegment).toList()));
   segments.forEach(segment -> loop.schedule(segment.id.partition() % 100, segment::readConfirmed));
-  loop.execute(() -> sendArrivals(segments, System.nanoTime(), (long) (BATCH_BYTES * 1000 / megabytesPerSecond)));
+  loop.execute(() ->
+      sendArrivals(segments, System.nanoTime(), (long) (BATCH_BYTES * 1000 / megabytesPerSecond)));
 
   Thread.sleep(8_000);
   loop.execute(() -> List.of(ackMicros, readMicros).forEach(Histogram::reset));
@@ -92,19 +106,37 @@ void main(String[] arguments) throws Exception {
   try {
     Thread.sleep(8_000);
     serverCpuMs += measureServerCpuMs();
-    String summary = CompletableFuture.supplyAsync(() ->
-        "%.0f MB/s, ack p50 %d p99 %d max %d ms, read p99 %d max %d ms, %d failures".formatted(
-            ackMicros.getTotalCount() * BATCH_BYTES / 1e7, ackMicros.getValueAtPercentile(50) / 1000,
-            ackMicros.getValueAtPercentile(99) / 1000, ackMicros.getMaxValue() / 1000,
-            readMicros.getValueAtPercentile(99) / 1000, readMicros.getMaxValue() / 1000, failureCount), loop).join();
-    System.out.printf("%s, server cores %s, ", summary, signal.equals("CONT") ? serverCpuMs / 100 / 100.0 : "-");
+    String summary =
+        CompletableFuture.supplyAsync(
+                () ->
+                    "%.0f MB/s, ack p50 %d p99 %d max %d ms, read p99 %d max %d ms, %d failures"
+                        .formatted(
+                            ackMicros.getTotalCount() * BATCH_BYTES / 1e7,
+                            ackMicros.getValueAtPercentile(50) / 1000,
+                            ackMicros.getValueAtPercentile(99) / 1000,
+                            ackMicros.getMaxValue() / 1000,
+                            readMicros.getValueAtPercentile(99) / 1000,
+                            readMicros.getMaxValue() / 1000,
+                            failureCount),
+                loop)
+            .join();
+    System.out.printf(
+        "%s, server cores %s, ",
+        summary, signal.equals("CONT") ? Math.round(serverCpuMs / 100.0) / 100.0 : "-");
     long startNs = System.nanoTime();
     awaitResult(collectAll(segments.stream().limit(85).map(this::takeOver).toList()));
     System.out.printf("85 takeovers %d ms%n", (System.nanoTime() - startNs) / 1_000_000);
     loop.close();
   } finally {
     new ProcessBuilder("kill", "-CONT", pid).start().waitFor();
-    store.listSegments().thenCompose(ids -> collectAll(ids.stream().filter(id -> id.epoch() == Integer.MAX_VALUE).map(store::deleteSegment).toList()))
+    store
+        .listSegments()
+        .thenCompose(ids ->
+            collectAll(
+                ids.stream()
+                    .filter(id -> id.epoch() == Integer.MAX_VALUE)
+                    .map(store::deleteSegment)
+                    .toList()))
         .whenComplete((_, _) -> System.exit(0));
   }
 }
@@ -117,7 +149,9 @@ CompletableFuture<Segment> createSegment(int partition) {
 
 CompletableFuture<Long> takeOver(Segment segment) {
   // A fence that overlaps a trim may fail once.
-  return store.fenceSegment(segment.id).exceptionallyCompose(_ -> store.fenceSegment(segment.id))
+  return store
+      .fenceSegment(segment.id)
+      .exceptionallyCompose(_ -> store.fenceSegment(segment.id))
       .thenCompose(end -> store.openReader(segment.id).readRecords(end - 1, end, 1))
       .thenCompose(_ -> createSegment(segment.id.partition()))
       .thenCompose(successor -> successor.appender.appendRecord(new byte[100]));
@@ -136,7 +170,12 @@ void sendArrivals(List<Segment> segments, long nextArrivalNs, long intervalNs) {
 long measureServerCpuMs() throws IOException {
   long totalMs = 0;
   for (int number = 1; number <= 3; number++) {
-    totalMs += cluster.findProcess(logCluster + "-" + number).flatMap(process -> process.info().totalCpuDuration()).orElse(Duration.ZERO).toMillis();
+    totalMs +=
+        cluster
+            .findProcess(logCluster + "-" + number)
+            .flatMap(process -> process.info().totalCpuDuration())
+            .orElse(Duration.ZERO)
+            .toMillis();
   }
   return totalMs;
 }

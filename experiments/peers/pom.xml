@@ -8,6 +8,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>peer-benchmarks</artifactId>
+  <packaging>pom</packaging>
   <description>The peers' packages. The run script adds Baton's classes from this checkout.</description>
 
   <dependencies>

@@ -99,7 +99,10 @@ void compareDictionary(List<byte[]> blocks) {
               name,
               outputs.size(),
               (largeBytes + countBytes(outputs)) / (double) EVENTS_PER_SECOND,
-              timeWork(() -> inputs.forEach(write::apply)),
+              timeWork(() ->
+                  inputs.forEach(input -> {
+                    var _ = write.apply(input);
+                  })),
               timeWork(() -> outputs.forEach(read))));
 }
 

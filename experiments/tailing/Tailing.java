@@ -76,12 +76,11 @@ void pollBookie(LedgerHandle reader, long next) {
           ? reader.readAsync(next, confirmed).thenApply(this::recordEntries)
           : reader
               .readLastAddConfirmedAndEntryAsync(next, 1_000, false)
-              .thenApply(
-                  reply -> {
-                    try (reply) {
-                      return reply.hasEntry() ? recordEntry(reply.getEntry()) : next;
-                    }
-                  });
+              .thenApply(reply -> {
+                try (reply) {
+                  return reply.hasEntry() ? recordEntry(reply.getEntry()) : next;
+                }
+              });
   read.exceptionally(_ -> next).thenAccept(end -> pollBookie(reader, end));
 }
 
@@ -91,14 +90,13 @@ void readToWriterEnd(LedgerHandle reader, LedgerHandle writer, long next) {
   CompletableFuture<Long> read =
       entryCount <= 0
           ? CompletableFuture.completedFuture(next)
-          : reader.batchReadUnconfirmedAsync(next, entryCount, 2 << 20).thenApply(this::recordEntries);
+          : reader
+              .batchReadUnconfirmedAsync(next, entryCount, 2 << 20)
+              .thenApply(this::recordEntries);
   read.exceptionally(_ -> next)
-      .thenAccept(
-          end ->
-              timer.schedule(
-                  () -> readToWriterEnd(reader, writer, end),
-                  POLL_INTERVAL_MS,
-                  TimeUnit.MILLISECONDS));
+      .thenAccept(end ->
+          timer.schedule(
+              () -> readToWriterEnd(reader, writer, end), POLL_INTERVAL_MS, TimeUnit.MILLISECONDS));
 }
 
 long recordEntries(LedgerEntries entries) {
@@ -132,14 +130,15 @@ BookKeeper createClient(String metadataUri, boolean useV2, int explicitLacMs) th
 
 String startServers(Path directory, int basePort) throws Exception {
   File metadataDirectory = directory.resolve("metadata").toFile();
-  ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", basePort), 100)
+  ServerCnxnFactory.createFactory(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), basePort), 100)
       .startup(new ZooKeeperServer(metadataDirectory, metadataDirectory, 2_000));
   String metadataUri = "zk+hierarchical://127.0.0.1:" + basePort + "/ledgers";
-  BookKeeperAdmin.initNewCluster(
-      new ServerConfiguration().setMetadataServiceUri(metadataUri));
+  BookKeeperAdmin.initNewCluster(new ServerConfiguration().setMetadataServiceUri(metadataUri));
   for (int index = 1; index <= 3; index++) {
     String bookieDirectory = directory.resolve("bookie-" + index).toString();
-    ServerConfiguration configuration = new ServerConfiguration().setMetadataServiceUri(metadataUri);
+    ServerConfiguration configuration =
+        new ServerConfiguration().setMetadataServiceUri(metadataUri);
     configuration.setBookieId("bookie-" + index).setAllowLoopback(true).setListeningInterface("lo");
     configuration.setAdvertisedAddress("127.0.0.1").setBookiePort(basePort + index);
     configuration.setJournalDirName(bookieDirectory);

@@ -7,8 +7,8 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.HandoffCommand;
 import dev.baton.node.RegisteredSegmentStores;
-import dev.baton.server.deploy.ClusterDirectory;
 import dev.baton.server.config.NodeFiles;
+import dev.baton.server.deploy.ClusterDirectory;
 import dev.baton.server.local.LocalCluster;
 import dev.baton.writer.LogClient;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -77,7 +77,8 @@ void fillWindows(int idCount) throws InterruptedException {
     permits.acquire();
     appendBatch(index, 0).whenComplete((_, _) -> permits.release());
   }
-  IO.println("filled at %.0f batches/s".formatted(batchCount * 1e9 / (System.nanoTime() - startNs)));
+  IO.println(
+      "filled at %.0f batches/s".formatted(batchCount * 1e9 / (System.nanoTime() - startNs)));
 }
 
 void sendProbes() {
@@ -86,11 +87,10 @@ void sendProbes() {
     long dueNs = startNs + index * PROBE_INTERVAL_MS * 1_000_000 / partitionCount;
     LockSupport.parkNanos(dueNs - System.nanoTime());
     appendBatch(index, 1_000)
-        .whenComplete(
-            (_, failure) -> {
-              latenciesMs.recordValue(Math.max(0, System.nanoTime() - dueNs) / 1_000_000);
-              failureCount.addAndGet(failure == null ? 0 : 1);
-            });
+        .whenComplete((_, failure) -> {
+          latenciesMs.recordValue(Math.max(0, System.nanoTime() - dueNs) / 1_000_000);
+          failureCount.addAndGet(failure == null ? 0 : 1);
+        });
   }
 }
 
@@ -104,14 +104,18 @@ void movePartitions(String target) {
 CompletableFuture<Integer> sendHandoff(Route route, String target) {
   var writer = access.awaitTable(Tables.NODES).getValue(route.currentSegment().writer());
   var command = new HandoffCommand(route.partition(), target, List.of());
-  return access.rpc().call(writer.orElseThrow().rpcEndpoint(), HandoffCommand.METHOD, command, 30_000);
+  return access
+      .rpc()
+      .call(writer.orElseThrow().rpcEndpoint(), HandoffCommand.METHOD, command, 30_000);
 }
 
 int findLeaderIndex() throws IOException {
   for (int index = 1; index <= 3; index++) {
-    String url = access.awaitTable(Tables.NODES).getValue("controller-" + index).orElseThrow().url();
+    String url =
+        access.awaitTable(Tables.NODES).getValue("controller-" + index).orElseThrow().url();
     try (InputStream metrics = URI.create(url + "/metrics").toURL().openStream()) {
-      if (new String(metrics.readAllBytes()).contains("baton_control_leader 1")) {
+      if (new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+          .contains("baton_control_leader 1")) {
         return index;
       }
     }
@@ -133,7 +137,7 @@ void reportLatency(String phase, long durationMs) throws InterruptedException {
   IO.println(
       "%s %-28s p50 %4d  p99 %5d  max %5d ms  failed %d"
           .formatted(
-              LocalTime.now().truncatedTo(ChronoUnit.MILLIS),
+              LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS),
               phase,
               histogram.getValueAtPercentile(50),
               histogram.getValueAtPercentile(99),
