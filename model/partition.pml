@@ -165,6 +165,13 @@ Writer writers[WRITER_COUNT];
 #define must_obey_marker has_stored_marker(self.base.current)
 #endif
 
+#ifdef BROKEN_CREATION_ALWAYS_OVERLAPS_FENCE
+#define is_created_during_fence true
+#else
+#define is_created_during_fence \
+  (self.base.pending == NONE || segments[self.base.pending].cluster == segments[self.base.current].cluster)
+#endif
+
 #ifdef BROKEN_EVENTS_BEFORE_MARKER
 #define may_continue (self.confirmed_count == own.batch_count)
 #else
@@ -206,6 +213,11 @@ inline create_successor(created, target) {
   self.successor = created;
   self.base.next_epoch = route.next_epoch;
   segments[created].cluster = target
+}
+
+inline create_unless_created(last_fenced) {
+  segments[w].cluster = (is_created_during_fence -> segments[w].cluster : segments[last_fenced].cluster);
+  assert(segments[w].cluster == segments[last_fenced].cluster)  /* TakeoverKeepsCluster */
 }
 
 byte born_count = 1;
@@ -296,13 +308,17 @@ end:
        check_properties()
      }
 
-  /* Takeover: read the route, fence, obey a marker, and replace the route that was read. */
+  /*
+   * Takeover: read the route, fence, obey a marker, and replace the route that was read. The new
+   * segment is created at once, unless its cluster depends on whether the fence finds a marker.
+   */
   :: d_step {
        self.state == UNBORN && born_count == w ->
        born_count++;
        self.base.current = route.current;
        self.base.pending = route.pending;
        self.base.next_epoch = route.next_epoch;
+       segments[w].cluster = (is_created_during_fence -> segments[route.current].cluster : 0);
        self.state = FENCING
      }
   :: d_step {
@@ -328,10 +344,10 @@ end:
        self.state == RECOVERED && may_replace_route ->
        if
        :: self.fenced_successor_end == NONE ->
-          segments[w].cluster = segments[self.base.current].cluster;
+          create_unless_created(self.base.current);
           seal_in_route(self.base.current, self.fenced_end, w)
        :: else ->
-          segments[w].cluster = segments[self.base.pending].cluster;
+          create_unless_created(self.base.pending);
           seal_in_route(self.base.current, self.fenced_end, self.base.pending);
           seal_in_route(self.base.pending, self.fenced_successor_end, w)
        fi;
