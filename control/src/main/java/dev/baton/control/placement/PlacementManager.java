@@ -4,6 +4,7 @@ import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.control.cluster.ClusterSnapshot;
 import dev.baton.control.cluster.NodeObservation;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -103,7 +104,9 @@ public final class PlacementManager {
       Placement planned =
           new Placement(
               partition,
-              writers.get(partition),
+              isTakeoverDue(snapshot, partition)
+                  ? current.get(partition).writers()
+                  : writers.get(partition),
               snapshot.isDataPartition(partition) ? replicas.get(partition) : List.of(),
               jobNodes.get(partition));
       if (!planned.equals(current.get(partition))) {
@@ -171,6 +174,21 @@ public final class PlacementManager {
                     && node.silenceMs() <= JOB_TIMEOUT_MS)
             .toList();
     return ready.isEmpty() ? nodes : ready;
+  }
+
+  /**
+   * Rebalancing then could replace the standbys by nodes that lack the writer's state, and would
+   * start to count its silence anew.
+   */
+  private static boolean isTakeoverDue(ClusterSnapshot snapshot, int partition) {
+    Route route = snapshot.routes().get(partition);
+    NodeObservation writer =
+        route == null ? null : snapshot.nodes().get(route.currentSegment().writer());
+    return writer != null
+        && writer.isDown()
+        && snapshot.getPlacement(partition).writers().stream()
+            .map(name -> snapshot.nodes().get(name))
+            .anyMatch(standby -> standby != null && standby.isRunning());
   }
 
   private static Set<String> collectNodes(List<List<String>> lists) {

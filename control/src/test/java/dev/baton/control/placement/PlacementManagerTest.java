@@ -6,6 +6,9 @@ import dev.baton.common.ManualEventLoop;
 import dev.baton.control.FakeCluster;
 import dev.baton.control.cluster.NodeObservation;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
 import dev.baton.metadata.registry.Placement;
@@ -54,6 +57,25 @@ class PlacementManagerTest {
       assertThat(updateAndListNodes(Placement::writers)).hasSize(3);
     }
     assertThat(updateAndListNodes(Placement::writers)).containsExactly("ingest-3");
+  }
+
+  @Test
+  void keepsStandbysUntilOneHasTakenOver() {
+    cluster.createPartitions();
+    startNodes("ingest", Role.INGEST);
+    manager.updatePlacements();
+    List<String> expected = cluster.getEntry(Tables.PLACEMENTS, 0).writers();
+    cluster.setSilence("ingest-1", 60_000);
+    cluster.putEntry(
+        Tables.ROUTES,
+        1,
+        new Route(1, 3, List.of(Segment.ofOpen(new SegmentId(1, 2, 7), "blue", "ingest-2"))));
+
+    manager.updatePlacements();
+
+    assertThat(cluster.getEntry(Tables.PLACEMENTS, 0).writers()).isEqualTo(expected);
+    assertThat(cluster.getEntry(Tables.PLACEMENTS, 1).writers())
+        .containsExactlyInAnyOrder("ingest-2", "ingest-3");
   }
 
   @Test

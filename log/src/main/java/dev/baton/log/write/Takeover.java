@@ -10,6 +10,8 @@ import dev.baton.log.state.PartitionState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to become a partition's writer without the help of its previous writer, if it had
@@ -25,6 +27,8 @@ import java.util.function.Predicate;
  * </ol>
  */
 public final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+
   private final WriterContext context;
   private final PartitionState state;
   private final Versioned<Route> base;
@@ -48,7 +52,7 @@ public final class Takeover {
       int partition,
       PartitionState state,
       Predicate<Segment> isStillNeeded) {
-    return RouteUpdate.readRoute(context, partition)
+    return logStep(partition, "route read", RouteUpdate.readRoute(context, partition))
         .thenComposeAsync(
             route -> {
               if (!isStillNeeded.test(route.value().currentSegment())) {
@@ -112,7 +116,7 @@ public final class Takeover {
     return context
         .stores()
         .getStore(segment.logCluster())
-        .thenCompose(store -> store.fenceSegment(segment.id()))
+        .thenCompose(store -> logStep(route.partition(), "fence", store.fenceSegment(segment.id())))
         .thenCompose(endOffset ->
             replay
                 .readLastRecord(segment, endOffset)
@@ -129,12 +133,16 @@ public final class Takeover {
       }
       return recoverEnd(route.withSuccessor(marker.stamp().toCheckpoint(end), marker.successor()));
     }
-    return replay.recoverState(route, end, last).thenApply(_ -> route);
+    return logStep(route.partition(), "replay", replay.recoverState(route, end, last))
+        .thenApply(_ -> route);
   }
 
   private CompletableFuture<OpenSegment> createSegment(String logCluster) {
-    return OpenSegment.createSegment(
-        context, base.value().partition(), base.value().nextEpoch(), logCluster);
+    Route route = base.value();
+    return logStep(
+        route.partition(),
+        "segment creation",
+        OpenSegment.createSegment(context, route.partition(), route.nextEpoch(), logCluster));
   }
 
   private CompletableFuture<OpenSegment> recordEpoch(OpenSegment next, Route replacement) {
@@ -155,6 +163,14 @@ public final class Takeover {
           }
           throw describeConflict();
         });
+  }
+
+  private static <T> CompletableFuture<T> logStep(
+      int partition, String stepName, CompletableFuture<T> step) {
+    LOG.debug("Partition {}: {} started", partition, stepName);
+    return step.whenComplete((_, failure) ->
+        LOG.debug(
+            "Partition {}: {} {}", partition, stepName, failure == null ? "succeeded" : "failed"));
   }
 
   private ConflictException describeConflict() {

@@ -9,9 +9,10 @@ import dev.baton.writer.protocol.BatchedPoll;
 import dev.baton.writer.protocol.TailReply;
 import dev.baton.writer.protocol.TailRequest;
 import dev.baton.writer.protocol.WriterTransport;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Asks the standbys who writes a partition whose known writer does not answer. Confined to its
@@ -20,12 +21,20 @@ import java.util.TreeSet;
 final class WriterLookup {
   private static final long INTERVAL_MS = 150;
 
+  /**
+   * After a zone's loss every node looks up a third of the partitions, just when the standbys are
+   * busiest.
+   */
+  private static final int MAX_NODES_PER_ROUND = 6;
+
   private final EventLoop loop;
   private final WriterDirectory directory;
   private final TableCache<Placement> placements;
   private final BatchedPoll<TailRequest, TailReply> poll;
   private final DeadlineTimer timer;
-  private final Set<Integer> partitions = new TreeSet<>();
+
+  /** In the order in which they will be looked up. */
+  private final Set<Integer> partitions = new LinkedHashSet<>();
 
   /**
    * {@code method} selects the connections; they should be those that the caller has open anyway.
@@ -55,18 +64,23 @@ final class WriterLookup {
   }
 
   private void sendLookups() {
-    for (int partition : partitions) {
-      for (String node :
-          placements
-              .getValue(Integer.toString(partition))
-              .map(Placement::writers)
-              .orElse(List.of())) {
-        if (!node.equals(directory.getOwnership(partition).writer())) {
-          poll.addRequest(node, new TailRequest(partition));
-        }
+    Set<String> askedNodes = new HashSet<>();
+    for (int partition : List.copyOf(partitions)) {
+      List<String> standbys = listStandbys(partition);
+      if (askedNodes.size() < MAX_NODES_PER_ROUND || askedNodes.containsAll(standbys)) {
+        askedNodes.addAll(standbys);
+        standbys.forEach(node -> poll.addRequest(node, new TailRequest(partition)));
+        partitions.remove(partition);
       }
     }
-    partitions.clear();
     poll.sendRequests();
+  }
+
+  private List<String> listStandbys(int partition) {
+    String writer = directory.getOwnership(partition).writer();
+    return placements.getValue(Integer.toString(partition)).stream()
+        .flatMap(placement -> placement.writers().stream())
+        .filter(node -> !node.equals(writer))
+        .toList();
   }
 }
