@@ -3,7 +3,7 @@ package dev.baton.node;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
-import dev.baton.metadata.zookeeper.ZooKeeperMetadataStore;
+import dev.baton.metadata.client.RemoteMetadataStore;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.NettyRpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +12,7 @@ import java.util.List;
 /** Owns the clients behind a {@link ClusterAccess}. */
 public final class ClusterConnection implements Service {
   private final NetworkThreads threads;
-  private final ZooKeeperMetadataStore metadata;
+  private final RemoteMetadataStore metadata;
   private final NettyRpcClient rpc;
   private final ClusterAccess access;
 
@@ -23,13 +23,13 @@ public final class ClusterConnection implements Service {
       MeterRegistry meters,
       NetworkThreads threads) {
     this.threads = threads;
-    metadata = new ZooKeeperMetadataStore(controllers, credentials);
     rpc = new NettyRpcClient(credentials, threads);
+    metadata = new RemoteMetadataStore(controllers, rpc);
     access = new ClusterAccess(zone, credentials, metadata, rpc, meters);
   }
 
   /**
-   * Connects in the background to the metadata ports of {@code controllers}. The connection closes
+   * Connects in the background to the internal ports of {@code controllers}. The connection closes
    * {@code threads}.
    */
   public static ClusterConnection open(

@@ -1,8 +1,12 @@
 package dev.baton.metadata.zookeeper;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
@@ -23,5 +27,17 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     File snapshot = super.save(tree, sessions, true);
     DurableFiles.syncPath(getSnapDir().toPath());
     return snapshot;
+  }
+
+  /** Moves all files aside in one step, and keeps them for inspection. */
+  void quarantineFiles() {
+    Path directory = getSnapDir().toPath();
+    try {
+      Files.move(directory, directory.resolveSibling("damaged-" + System.currentTimeMillis()));
+      Files.createDirectory(directory);
+      DurableFiles.syncPath(requireNonNull(directory.getParent()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

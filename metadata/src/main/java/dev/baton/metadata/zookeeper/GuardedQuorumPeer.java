@@ -1,11 +1,19 @@
 package dev.baton.metadata.zookeeper;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -27,13 +35,20 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
   private static final long RETRY_DELAY_MS = 200;
 
+  /** Enough for the other members to elect one of themselves. */
+  private static final long LOST_LEADER_EXCLUSION_MS = 700;
+
+  private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
+
   private final IntFunction<CompletableFuture<MemberHistory>> historyByIndex;
-  private final FileTxnSnapLog storage;
+  private final DurableSnapshotLog storage;
   private volatile @Nullable ZKDatabase database;
   private volatile boolean hasSynchronized;
+  private long lostLeaderId;
+  private long exclusionEndMs = Long.MIN_VALUE;
 
   GuardedQuorumPeer(
-      IntFunction<CompletableFuture<MemberHistory>> historyByIndex, FileTxnSnapLog storage)
+      IntFunction<CompletableFuture<MemberHistory>> historyByIndex, DurableSnapshotLog storage)
       throws SaslException {
     this.historyByIndex = historyByIndex;
     this.storage = storage;
@@ -49,6 +64,28 @@ final class GuardedQuorumPeer extends QuorumPeer {
   public void setZKDatabase(ZKDatabase database) {
     super.setZKDatabase(database);
     this.database = database;
+  }
+
+  /** Starts empty if the files cannot be loaded, once all other members have loaded theirs. */
+  @Override
+  public synchronized void start() {
+    try {
+      super.start();
+    } catch (RuntimeException e) {
+      // Only loading, which is the first step, fails with this cause.
+      if (!(e.getCause() instanceof IOException)
+          || getVotingView().size() < MIN_REDUNDANT_MEMBER_COUNT) {
+        throw e;
+      }
+      LOG.error(
+          "Cannot load the metadata in {}; it will be copied from the other controllers",
+          storage.getSnapDir(),
+          e.getCause());
+      awaitIntactPeers();
+      storage.quarantineFiles();
+      requireNonNull(database).clear();
+      super.start();
+    }
   }
 
   /** Avoids {@code getLastLoggedZxid}, which would load the database during a synchronization. */
@@ -73,8 +110,27 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
   }
 
+  /**
+   * Makes an election ignore the votes of the leader that was just lost. After a one-way cut it can
+   * still send, and would win although nobody can connect to it. The quorum's size is unchanged.
+   */
+  @Override
+  public synchronized Set<Long> getCurrentAndNextConfigVoters() {
+    Set<Long> voters = new HashSet<>(super.getCurrentAndNextConfigVoters());
+    if (equals(Thread.currentThread())
+        && getPeerState() == ServerState.LOOKING
+        && ThreadEventLoop.readMonotonicMs() < exclusionEndMs) {
+      voters.remove(lostLeaderId);
+    }
+    return voters;
+  }
+
   @Override
   protected Election makeLEStrategy() {
+    if (hasSynchronized && getCurrentVote().getId() != getMyId()) {
+      lostLeaderId = getCurrentVote().getId();
+      exclusionEndMs = ThreadEventLoop.readMonotonicMs() + LOST_LEADER_EXCLUSION_MS;
+    }
     Election election = super.makeLEStrategy();
     return hasSynchronized
         ? election
@@ -112,6 +168,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
     return null;
+  }
+
+  /** Every committed transaction is on a second disk, but it could be any of them. */
+  private void awaitIntactPeers() {
+    while (!getVotingView().keySet().stream()
+        .filter(serverId -> serverId != getMyId())
+        .allMatch(this::hasData)) {
+      if (!isRunning()) {
+        throw new CancellationException("the metadata server has stopped");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
+    }
+  }
+
+  private boolean hasData(long serverId) {
+    return fetchHistory(serverId)
+        .handle((history, failure) -> failure == null && history.lastZxid() > 0)
+        .join();
   }
 
   private void verifyLeader(long leaderId) throws IOException {

@@ -1,5 +1,6 @@
 package dev.baton.metadata.zookeeper;
 
+import dev.baton.metadata.protocol.StoredPage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one read outstanding, and combines those that arrive meanwhile into the next. The takeovers
@@ -14,40 +16,41 @@ import java.util.stream.Collectors;
  * fresh as a separate one. Owned by the loop.
  */
 final class ReadBatcher {
-  private final Function<List<String>, CompletableFuture<List<Page>>> sendRead;
+  private final Function<List<String>, CompletableFuture<List<StoredPage>>> sendRead;
   private final Set<String> waitingPaths = new LinkedHashSet<>();
-  private CompletableFuture<Map<String, Page>> nextResult = new CompletableFuture<>();
+  private @Nullable CompletableFuture<Map<String, StoredPage>> nextResult;
   private boolean isReading;
 
-  ReadBatcher(Function<List<String>, CompletableFuture<List<Page>>> sendRead) {
+  ReadBatcher(Function<List<String>, CompletableFuture<List<StoredPage>>> sendRead) {
     this.sendRead = sendRead;
   }
 
-  CompletableFuture<List<Page>> readPages(List<String> paths) {
-    if (paths.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+  CompletableFuture<List<StoredPage>> readPages(List<String> paths) {
+    if (nextResult == null) {
+      nextResult = new CompletableFuture<>();
     }
     waitingPaths.addAll(paths);
-    CompletableFuture<List<Page>> result =
+    CompletableFuture<List<StoredPage>> result =
         nextResult.thenApply(pages -> paths.stream().map(pages::get).toList());
     maybeSendRead();
     return result;
   }
 
   private void maybeSendRead() {
-    if (isReading || waitingPaths.isEmpty()) {
+    CompletableFuture<Map<String, StoredPage>> result = nextResult;
+    if (isReading || result == null) {
       return;
     }
     List<String> paths = List.copyOf(waitingPaths);
-    CompletableFuture<Map<String, Page>> result = nextResult;
     waitingPaths.clear();
-    nextResult = new CompletableFuture<>();
+    nextResult = null;
     isReading = true;
     sendRead
         .apply(paths)
         .whenComplete((pages, failure) -> {
           if (failure == null) {
-            result.complete(pages.stream().collect(Collectors.toMap(Page::path, page -> page)));
+            result.complete(
+                pages.stream().collect(Collectors.toMap(StoredPage::path, page -> page)));
           } else {
             result.completeExceptionally(failure);
           }

@@ -3,9 +3,16 @@ package dev.baton.metadata.zookeeper;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
+import dev.baton.common.Futures;
 import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import dev.baton.common.UnavailableException;
+import dev.baton.metadata.protocol.MetadataProtocol;
+import dev.baton.metadata.protocol.MetadataReply;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.transport.NetworkThreads;
+import dev.baton.transport.rpc.NettyRpcClient;
+import dev.baton.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,12 +32,16 @@ final class TestEnsemble implements Service {
   private final List<MetadataServer.Member> members =
       Stream.generate(() ->
               new MetadataServer.Member(
-                  new Endpoint("127.0.0.1", TestPorts.reservePort()),
-                  TestPorts.reservePort(),
-                  TestPorts.reservePort()))
+                  "127.0.0.1", TestPorts.reservePort(), TestPorts.reservePort()))
           .limit(3)
           .toList();
   private final Map<Integer, MetadataServer> servers = new ConcurrentHashMap<>();
+  private final List<Endpoint> endpoints =
+      Stream.generate(() -> new Endpoint("127.0.0.1", TestPorts.reservePort()))
+          .limit(members.size())
+          .toList();
+  private final Map<Integer, RpcServer> rpcServers = new ConcurrentHashMap<>();
+  private final NetworkThreads threads = new NetworkThreads(2);
 
   TestEnsemble(Path directory) throws IOException {
     this.directory = directory;
@@ -41,20 +52,28 @@ final class TestEnsemble implements Service {
   }
 
   List<Endpoint> listEndpoints() {
-    return members.stream().map(MetadataServer.Member::clientEndpoint).toList();
+    return endpoints;
+  }
+
+  NettyRpcClient createRpcClient(ClusterCredentials credentials) {
+    return new NettyRpcClient(credentials, threads);
   }
 
   void startServer(int index, String diskName) throws IOException {
-    servers.put(
-        index,
+    MetadataServer server =
         MetadataServer.start(
             new MetadataServer.Settings(
                 members, index, "127.0.0.1", directory.resolve(diskName + index), CREDENTIALS),
-            this::fetchHistory));
+            this::fetchHistory);
+    servers.put(index, server);
+    RpcServer rpc = RpcServer.start(endpoints.get(index), CREDENTIALS, threads);
+    rpc.addMethod(MetadataProtocol.METHOD, server::handleRequest);
+    rpcServers.put(index, rpc);
   }
 
   void stopServer(int index) {
     servers.remove(index).close();
+    rpcServers.remove(index).close();
   }
 
   void copyDisk(int index, String diskName) throws IOException {
@@ -64,6 +83,21 @@ final class TestEnsemble implements Service {
         Files.copy(file, directory.resolve(diskName + index).resolve(source.relativize(file)));
       }
     }
+  }
+
+  /** Empties the snapshots, as a power loss does to files that were copied without an fsync. */
+  void damageDisk(int index) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("disk" + index))) {
+      for (Path file :
+          files.filter(path -> path.getFileName().toString().startsWith("snapshot.")).toList()) {
+        Files.write(file, new byte[0]);
+      }
+    }
+  }
+
+  /** Calls the server at {@code index} directly. */
+  MetadataReply sendRequest(int index, MetadataRequest request) {
+    return Futures.awaitResult(servers.get(index).handleRequest(request));
   }
 
   int findLeaderIndex() {
@@ -90,7 +124,8 @@ final class TestEnsemble implements Service {
 
   @Override
   public void close() {
-    servers.values().forEach(MetadataServer::close);
+    List.copyOf(servers.keySet()).forEach(this::stopServer);
+    threads.close();
   }
 
   private CompletableFuture<MemberHistory> fetchHistory(int index) {

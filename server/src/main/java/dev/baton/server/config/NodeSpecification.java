@@ -41,8 +41,7 @@ public record NodeSpecification(
 
   public int countPorts() {
     return switch (role) {
-      case CONTROLLER -> 5;
-      case LOG -> 4;
+      case CONTROLLER, LOG -> 4;
       case INGEST, QUERY, JOB -> 2;
     };
   }
@@ -56,8 +55,7 @@ public record NodeSpecification(
   }
 
   public MetadataServer.Member toMetadataMember() {
-    return new MetadataServer.Member(
-        computeEndpoint(2), computeEndpoint(3).port(), computeEndpoint(4).port());
+    return new MetadataServer.Member(host, computeEndpoint(2).port(), computeEndpoint(3).port());
   }
 
   public LogServerSettings.Server toLogServer() {

@@ -95,9 +95,7 @@ public record Topology(
   }
 
   public List<Endpoint> listMetadataEndpoints() {
-    return listNodes(Role.CONTROLLER).stream()
-        .map(node -> node.toMetadataMember().clientEndpoint())
-        .toList();
+    return listNodes(Role.CONTROLLER).stream().map(NodeSpecification::rpcEndpoint).toList();
   }
 
   public List<LogServerSettings.Server> listLogServers(String logCluster) {

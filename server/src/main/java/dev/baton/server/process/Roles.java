@@ -11,6 +11,7 @@ import dev.baton.jobs.JobSettings;
 import dev.baton.jobs.RuleApi;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.zookeeper.MemberHistory;
 import dev.baton.metadata.zookeeper.MetadataServer;
@@ -98,6 +99,7 @@ final class Roles {
                             READ_HISTORY,
                             node.self().name(),
                             HISTORY_TIMEOUT_MS)));
+    node.rpc().addMethod(MetadataProtocol.METHOD, server::handleRequest);
     node.rpc()
         .addMethod(
             READ_HISTORY,

@@ -24,7 +24,7 @@ class TopologyTest {
     assertThat(topology.tls()).isTrue();
     assertThat(topology.clientTls()).isTrue();
     assertThat(topology.findNode("controller-1").port()).isEqualTo(9400);
-    assertThat(topology.findNode("job-1").port()).isEqualTo(9405);
+    assertThat(topology.findNode("job-1").port()).isEqualTo(9404);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.baton.metadata.zookeeper;
+package dev.baton.metadata.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,20 +7,16 @@ import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.protocol.PageVersion;
+import dev.baton.metadata.protocol.StoredPage;
 import java.io.ByteArrayOutputStream;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.zookeeper.data.Stat;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The entries in one ZooKeeper node.
- *
- * @param stat null if the node does not exist
- */
-record Page(String path, @Nullable Stat stat, Map<String, Versioned<byte[]>> entries) {
+/** The entries in one ZooKeeper node; none if it does not exist. */
+record Page(String path, PageVersion version, Map<String, Versioned<byte[]>> entries) {
   private static final StoredFormat FORMAT = new StoredFormat("BTMP", 1);
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -35,7 +31,12 @@ record Page(String path, @Nullable Stat stat, Map<String, Versioned<byte[]>> ent
             : "/bucket-" + Math.floorMod(key.hashCode(), table.bucketCount()));
   }
 
-  static Page decodePage(String path, Stat stat, byte[] stored) {
+  static Page decodePage(StoredPage page) {
+    String path = page.path();
+    byte[] stored = page.data();
+    if (stored == null) {
+      return new Page(path, page.version(), Map.of());
+    }
     ByteBuffer buffer =
         ByteBuffer.wrap(Zstd.decompress(FORMAT.unwrapPayload(stored, "metadata node " + path)));
     Map<String, Versioned<byte[]>> entries = new LinkedHashMap<>();
@@ -44,7 +45,7 @@ record Page(String path, @Nullable Stat stat, Map<String, Versioned<byte[]>> ent
       long version = buffer.getLong();
       entries.put(key, new Versioned<>(readBytes(buffer), version));
     }
-    return new Page(path, stat, entries);
+    return new Page(path, page.version(), entries);
   }
 
   static byte[] encodeEntries(Map<String, Versioned<byte[]>> entries) {

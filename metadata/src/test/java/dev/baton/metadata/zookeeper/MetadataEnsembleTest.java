@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.ConflictException;
-import dev.baton.common.Endpoint;
 import dev.baton.common.Futures;
-import dev.baton.common.TestPorts;
-import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
+import dev.baton.metadata.client.RemoteMetadataStore;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.protocol.PageVersion;
+import dev.baton.metadata.protocol.PageWrite;
+import dev.baton.metadata.protocol.StoredPage;
+import dev.baton.metadata.protocol.TableChanges;
+import dev.baton.transport.rpc.NettyRpcClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,44 +31,32 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ZooKeeperMetadataStoreTest {
+class MetadataEnsembleTest {
   private static final Table<Integer> PLAIN = new Table<>("plain", Integer.class, 0);
   private static final Table<Integer> BUCKETED = new Table<>("bucketed", Integer.class, 4);
 
   private TestEnsemble ensemble;
-  private ZooKeeperMetadataStore store;
-
-  /** As in a controller that restarts, a client initializes ZooKeeper's codec before any server. */
-  @BeforeAll
-  static void startClientFirst() throws ClassNotFoundException {
-    try (ThreadEventLoop loop = new ThreadEventLoop("first-client")) {
-      new ServerConnection(
-              new Endpoint("127.0.0.1", TestPorts.reservePort()),
-              TestEnsemble.CREDENTIALS,
-              loop,
-              _ -> {})
-          .close();
-    }
-    Class.forName("org.apache.jute.BinaryInputArchive");
-  }
+  private RemoteMetadataStore store;
+  private NettyRpcClient rpc;
 
   @BeforeEach
   void startEnsemble(@TempDir Path directory) throws IOException {
     ensemble = new TestEnsemble(directory);
-    store = new ZooKeeperMetadataStore(ensemble.listEndpoints(), TestEnsemble.CREDENTIALS);
+    rpc = ensemble.createRpcClient(TestEnsemble.CREDENTIALS);
+    store = new RemoteMetadataStore(ensemble.listEndpoints(), rpc);
     store.watchTable(PLAIN).join();
   }
 
   @AfterEach
   void stopEnsemble() {
     store.close();
+    rpc.close();
     ensemble.close();
   }
 
@@ -159,6 +152,79 @@ class ZooKeeperMetadataStoreTest {
   }
 
   @Test
+  void serverWithDamagedDiskRecoversOnlyIfAllOthersAreIntact() throws Exception {
+    ensemble.stopServer(2);
+    ensemble.waitUntilServing();
+    long version = commit(PLAIN.put("committed", 1, Versioned.ABSENT));
+    for (int index = 0; index < 2; index++) {
+      ensemble.stopServer(index);
+      ensemble.copyDisk(index, "intact");
+      ensemble.damageDisk(index);
+    }
+
+    for (int index = 0; index < 3; index++) {
+      ensemble.startServer(index, "disk");
+    }
+    Thread.sleep(3_000);
+    assertThat(ensemble.isAnyServing()).isFalse();
+
+    ensemble.stopServer(0);
+    ensemble.startServer(0, "intact");
+    ensemble.waitUntilServing();
+    ensemble.stopServer(0);
+    ensemble.findLeaderIndex();
+    assertThat(store.readEntry(PLAIN, "committed").join()).contains(new Versioned<>(1, version));
+  }
+
+  @Test
+  void lateWriteFailsAfterItsEntryWasDeletedOrRecreated() {
+    MetadataRequest lateCreation = prepareWrite("/plain/key-a");
+    long version = commit(PLAIN.put("a", 1, Versioned.ABSENT));
+    MetadataRequest lateUpdate = prepareWrite("/plain/key-a");
+
+    commit(PLAIN.delete("a", version));
+    assertThat(ensemble.sendRequest(0, lateCreation).applied()).isFalse();
+    commit(PLAIN.put("a", 2, Versioned.ABSENT));
+    assertThat(ensemble.sendRequest(0, lateUpdate).applied()).isFalse();
+  }
+
+  @Test
+  void pollPositionIsValidOnAnotherServer() {
+    long version =
+        commit(
+            PLAIN.put("kept", 1, Versioned.ABSENT),
+            PLAIN.put("changed", 1, Versioned.ABSENT),
+            PLAIN.put("deleted", 1, Versioned.ABSENT));
+    long zxid = pollChanges(0, MetadataRequest.Poll.INITIAL_ZXID).zxid();
+    commit(PLAIN.put("changed", 2, version));
+    commit(PLAIN.delete("deleted", version));
+
+    for (int index = 0; index < 3; index++) {
+      TableChanges changes = pollChanges(index, zxid);
+      assertThat(changes.pages()).map(StoredPage::path).containsExactly("/plain/key-changed");
+      assertThat(changes.presentPaths()).containsOnly("/plain/key-changed", "/plain/key-kept");
+    }
+    TableCache<Integer> cache = store.watchTable(PLAIN).join();
+    Conditions.waitUntil(
+        "the cache has both changes",
+        TestEnsemble.TIMEOUT,
+        () -> cache.listValues().equals(List.of(2, 1)));
+  }
+
+  @Test
+  void refusesTransactionAboveThePacketLimit() {
+    PageWrite write =
+        new PageWrite(
+            "/plain/key-a",
+            new PageVersion(PageVersion.ABSENT, 0),
+            new byte[ZooKeeperConfiguration.MAX_PACKET_BYTES]);
+
+    assertThatThrownBy(() -> ensemble.sendRequest(0, new MetadataRequest.Write(List.of(write))))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("the limit is 67108864");
+  }
+
+  @Test
   void loadsTableLargerThanOnePacket() {
     Table<byte[]> table = new Table<>("large", byte[].class, 0);
     byte[] value = new byte[200 << 10];
@@ -188,14 +254,27 @@ class ZooKeeperMetadataStoreTest {
 
   @Test
   void refusesClientWithWrongSecret() {
-    try (ZooKeeperMetadataStore other =
-        new ZooKeeperMetadataStore(
-            ensemble.listEndpoints(), new ClusterCredentials("wrong", null))) {
+    try (NettyRpcClient otherRpc = ensemble.createRpcClient(new ClusterCredentials("wrong", null));
+        RemoteMetadataStore other = new RemoteMetadataStore(ensemble.listEndpoints(), otherRpc)) {
       assertThatThrownBy(
               () -> Futures.awaitResult(other.commit(List.of(PLAIN.put("a", 1, Versioned.ABSENT)))))
           .isInstanceOf(UnavailableException.class);
     }
     assertThat(store.readTable(PLAIN).join()).isEmpty();
+  }
+
+  private MetadataRequest prepareWrite(String path) {
+    StoredPage page =
+        ensemble.sendRequest(0, new MetadataRequest.Read(List.of(path), true)).pages().getFirst();
+    return new MetadataRequest.Write(List.of(new PageWrite(path, page.version(), new byte[1])));
+  }
+
+  private TableChanges pollChanges(int serverIndex, long zxid) {
+    ensemble.sendRequest(serverIndex, new MetadataRequest.Read(List.of(), true));
+    return ensemble
+        .sendRequest(serverIndex, new MetadataRequest.Poll(Map.of(PLAIN.name(), zxid)))
+        .changesByTable()
+        .get(PLAIN.name());
   }
 
   private long commit(Change... changes) {

@@ -1,6 +1,5 @@
-package dev.baton.metadata.zookeeper;
+package dev.baton.metadata.client;
 
-import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -9,29 +8,24 @@ import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** The client of the controllers' ZooKeeper ensemble. It connects in the background. */
-public final class ZooKeeperMetadataStore implements MetadataStore, Service {
+/** The client of the controllers' metadata. It connects in the background. */
+public final class RemoteMetadataStore implements MetadataStore, Service {
   private final ThreadEventLoop loop = new ThreadEventLoop("metadata");
-  private final Map<String, TableFollower<?>> followers = new ConcurrentHashMap<>();
+  private final ChangePoller poller = new ChangePoller(loop);
   private final FailoverClient client;
 
-  public ZooKeeperMetadataStore(List<Endpoint> servers, ClusterCredentials credentials) {
-    client =
-        new FailoverClient(
-            servers,
-            credentials,
-            loop,
-            connection ->
-                followers.values().forEach(follower -> follower.followConnection(connection)));
+  /** {@code controllers} are their internal ports. */
+  public RemoteMetadataStore(List<Endpoint> controllers, RpcClient rpc) {
+    client = new FailoverClient(controllers, rpc, loop, poller::followChannel);
   }
 
   @Override
@@ -42,9 +36,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, Service {
   @Override
   public <T> CompletableFuture<List<Optional<Versioned<T>>>> readEntries(
       Table<T> table, List<String> keys) {
-    List<String> paths = keys.stream().map(key -> Page.getPath(table, key)).toList();
+    MetadataRequest request =
+        new MetadataRequest.Read(keys.stream().map(key -> Page.getPath(table, key)).toList(), true);
     return client
-        .runOperation(connection -> connection.readPagesAfterBarrier(paths))
+        .runOperation(channel -> channel.readPages(request))
         .thenApply(pages ->
             IntStream.range(0, keys.size())
                 .mapToObj(index ->
@@ -56,11 +51,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, Service {
   @Override
   public <T> CompletableFuture<SortedMap<String, Versioned<T>>> readTable(Table<T> table) {
     return client
-        .runOperation(connection ->
-            connection
-                .writeBarrier()
-                .thenCombine(connection.listPagePaths(table), (_, paths) -> paths)
-                .thenCompose(connection::readPages))
+        .runOperation(channel -> channel.readPages(new MetadataRequest.ReadTable(table.name())))
         .thenApply(pages -> {
           SortedMap<String, Versioned<T>> entries = new TreeMap<>();
           pages.forEach(page ->
@@ -77,13 +68,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, Service {
 
   @Override
   public <T> CompletableFuture<TableCache<T>> watchTable(Table<T> table) {
-    @SuppressWarnings("unchecked") // A table name has one value type.
-    TableFollower<T> follower =
-        (TableFollower<T>)
-            followers.computeIfAbsent(
-                table.name(), _ -> new TableFollower<>(table, loop, client::discardConnection));
-    loop.execute(() -> client.ifConnected(follower::followConnection));
-    return follower.whenLoaded();
+    return poller.watchTable(table);
   }
 
   @Override

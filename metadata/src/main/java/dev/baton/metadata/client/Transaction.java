@@ -1,10 +1,11 @@
-package dev.baton.metadata.zookeeper;
+package dev.baton.metadata.client;
 
 import dev.baton.common.ConflictException;
-import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.Change;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.protocol.PageWrite;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,51 +14,43 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.Op;
-import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.data.Stat;
 
 /**
  * One commit: reads the pages, checks the entries' versions, and rewrites the pages on condition
- * that they are unchanged. It applies at most once, however many connections repeat it. Owned by
- * the loop.
+ * that they are unchanged. A repetition on another channel recognizes an earlier attempt by the
+ * entries' version. Owned by the loop.
  */
 final class Transaction {
   private static final SecureRandom VERSIONS = new SecureRandom();
 
-  private final List<Change> changes;
   private final Map<String, List<Change>> changesByPath;
   private final long version = VERSIONS.nextLong(1, Long.MAX_VALUE);
   private int unansweredWriteCount;
 
   Transaction(List<Change> changes) {
-    this.changes = List.copyOf(changes);
-    this.changesByPath =
+    changesByPath =
         changes.stream()
             .collect(Collectors.groupingBy(change -> Page.getPath(change.table(), change.key())));
   }
 
-  CompletableFuture<Long> commitOn(ServerConnection connection) {
-    return Futures.collectAll(
-            changes.stream().map(Change::table).distinct().map(connection::createTable).toList())
-        .thenCompose(_ -> readAndWrite(connection, false));
+  CompletableFuture<Long> commitOn(ControllerChannel channel) {
+    return readAndWrite(channel, false);
   }
 
-  private CompletableFuture<Long> readAndWrite(
-      ServerConnection connection, boolean followsBarrier) {
-    return connection
-        .readPages(List.copyOf(changesByPath.keySet()))
+  /** A stale read cannot cause a wrong write, so only a conflict needs a linearizable one. */
+  private CompletableFuture<Long> readAndWrite(ControllerChannel channel, boolean isLinearizable) {
+    return channel
+        .readPages(new MetadataRequest.Read(List.copyOf(changesByPath.keySet()), isLinearizable))
         .thenCompose(pages -> {
           if (pages.stream().anyMatch(this::isAppliedTo)) {
             return CompletableFuture.completedFuture(version);
           }
           Optional<Change> conflict = pages.stream().flatMap(this::findConflicts).findFirst();
           if (conflict.isEmpty()) {
-            return writePages(connection, pages);
+            return writePages(channel, pages);
           }
-          if (!followsBarrier) {
-            return connection.writeBarrier().thenCompose(_ -> readAndWrite(connection, true));
+          if (!isLinearizable) {
+            return readAndWrite(channel, true);
           }
           String message =
               "%s entry \"%s\" has changed"
@@ -69,18 +62,16 @@ final class Transaction {
         });
   }
 
-  private CompletableFuture<Long> writePages(ServerConnection connection, List<Page> pages) {
-    List<Op> operations = pages.stream().flatMap(page -> buildOperations(page).stream()).toList();
+  private CompletableFuture<Long> writePages(ControllerChannel channel, List<Page> pages) {
     unansweredWriteCount++;
-    return (operations.isEmpty()
-            ? connection.writeBarrier()
-            : connection.writeTransaction(operations))
-        .thenCompose(isApplied -> {
-          if (isApplied) {
+    return channel
+        .sendRequest(new MetadataRequest.Write(pages.stream().map(this::buildWrite).toList()))
+        .thenCompose(reply -> {
+          if (reply.applied()) {
             return CompletableFuture.completedFuture(version);
           }
           unansweredWriteCount--;
-          return readAndWrite(connection, true);
+          return readAndWrite(channel, true);
         });
   }
 
@@ -97,7 +88,7 @@ final class Transaction {
     return changesByPath.getOrDefault(page.path(), List.of());
   }
 
-  private List<Op> buildOperations(Page page) {
+  private PageWrite buildWrite(Page page) {
     Map<String, Versioned<byte[]>> entries = new LinkedHashMap<>(page.entries());
     for (Change change : getChanges(page)) {
       switch (change) {
@@ -106,23 +97,10 @@ final class Transaction {
         case Change.Check _ -> {}
       }
     }
-    Stat stat = page.stat();
-    if (stat == null) {
-      Op create =
-          Op.create(
-              page.path(),
-              Page.encodeEntries(entries),
-              ZooDefs.Ids.OPEN_ACL_UNSAFE,
-              CreateMode.PERSISTENT);
-      // ZooKeeper has no check for absence; creating and deleting the node is one.
-      return entries.isEmpty() ? List.of(create, Op.delete(page.path(), -1)) : List.of(create);
-    }
     if (entries.equals(page.entries())) {
-      return List.of(Op.check(page.path(), stat.getVersion()));
+      return new PageWrite(page.path(), page.version(), null);
     }
-    return List.of(
-        entries.isEmpty()
-            ? Op.delete(page.path(), stat.getVersion())
-            : Op.setData(page.path(), Page.encodeEntries(entries), stat.getVersion()));
+    return new PageWrite(
+        page.path(), page.version(), entries.isEmpty() ? new byte[0] : Page.encodeEntries(entries));
   }
 }

@@ -1,0 +1,20 @@
+package dev.baton.metadata.protocol;
+
+import java.util.List;
+import java.util.Map;
+
+/** The answer to a {@link MetadataRequest}, which says what field it fills. */
+public record MetadataReply(
+    List<StoredPage> pages, boolean applied, Map<String, TableChanges> changesByTable) {
+  public static MetadataReply ofPages(List<StoredPage> pages) {
+    return new MetadataReply(pages, false, Map.of());
+  }
+
+  public static MetadataReply ofWrite(boolean isApplied) {
+    return new MetadataReply(List.of(), isApplied, Map.of());
+  }
+
+  public static MetadataReply ofChanges(Map<String, TableChanges> changesByTable) {
+    return new MetadataReply(List.of(), false, changesByTable);
+  }
+}
