@@ -59,6 +59,12 @@ record BenchmarkQuery(String name, String path, JsonNode specification, String s
                     spec.apply(COUNT_AND_P99 + "'breakdowns': ['service.name'], 'granularity': 60"),
                     "SELECT count(*), $P99 FROM spans GROUP BY `service.name`, time - time % 60000000000"),
                 new BenchmarkQuery(
+                    "Heatmap of durations by minute",
+                    ALL,
+                    spec.apply(
+                        "'calculations': [{'op': 'COUNT'}, {'op': 'HEATMAP', 'column': 'duration_ms'}], 'granularity': 60"),
+                    "SELECT count(*) FROM spans GROUP BY floor(log2(duration_ms) * 4), time - time % 60000000000"),
+                new BenchmarkQuery(
                     "One service: count and p99 by route",
                     "/1/query/" + service,
                     spec.apply(COUNT_AND_P99 + "'breakdowns': ['http.route']"),
