@@ -7,7 +7,9 @@ import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ final class ZooKeeperSession {
   private final EventLoop loop;
   private final ZooKeeper client;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Queue<CompletableFuture<?>> unansweredCalls = new ArrayDeque<>();
 
   ZooKeeperSession(Endpoint server, String secret, EventLoop loop) {
     this.loop = loop;
@@ -64,7 +67,7 @@ final class ZooKeeperSession {
    * Completes with false if a node's version or existence differs from what an operation expects.
    */
   CompletableFuture<Boolean> writeTransaction(List<Op> operations) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> result = trackCall();
     client.multi(
         operations,
         (code, _, _, _) ->
@@ -82,7 +85,7 @@ final class ZooKeeperSession {
     if (paths.isEmpty()) { // The client cannot send an empty request.
       return CompletableFuture.completedFuture(List.of());
     }
-    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
+    CompletableFuture<List<OpResult>> result = trackCall();
     client.multi(
         paths.stream().map(Op::getData).toList(),
         (code, _, _, replies) -> completeCall(result, code, Set.of(Code.NONODE), () -> replies),
@@ -91,7 +94,7 @@ final class ZooKeeperSession {
   }
 
   CompletableFuture<Children> listChildren(String parent) {
-    CompletableFuture<Children> result = new CompletableFuture<>();
+    CompletableFuture<Children> result = trackCall();
     client.getChildren(
         parent,
         false,
@@ -121,7 +124,7 @@ final class ZooKeeperSession {
             loop.execute(() -> onChange.accept(event));
           }
         };
-    CompletableFuture<Code> result = new CompletableFuture<>();
+    CompletableFuture<Code> result = trackCall();
     client.addWatch(
         parent,
         watcher,
@@ -136,6 +139,10 @@ final class ZooKeeperSession {
     if (!ended.complete(null)) {
       return;
     }
+    // The client would fail its queued calls only after sleeping for up to 2 s.
+    while (!unansweredCalls.isEmpty()) {
+      failCall(unansweredCalls.remove());
+    }
     Thread.startVirtualThread(() -> {
       try {
         // Unless interrupted, the client connects again only to end its session.
@@ -147,17 +154,32 @@ final class ZooKeeperSession {
     });
   }
 
+  private <T> CompletableFuture<T> trackCall() {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    if (ended.isDone()) {
+      failCall(result);
+    } else {
+      unansweredCalls.add(result);
+    }
+    return result;
+  }
+
+  private static void failCall(CompletableFuture<?> result) {
+    result.completeExceptionally(
+        new UnavailableException("the controller's ZooKeeper session has ended"));
+  }
+
   private <T> void completeCall(
       CompletableFuture<T> result, int codeValue, Set<Code> expectedErrors, Supplier<T> value) {
     Code code = Code.get(codeValue);
     loop.execute(() -> {
-      if (!ended.isDone() && (code == Code.OK || expectedErrors.contains(code))) {
+      if (code == Code.OK || expectedErrors.contains(code)) {
         result.complete(value.get());
       } else {
         close();
-        result.completeExceptionally(
-            new UnavailableException(
-                "the controller's ZooKeeper session has ended, with result " + code));
+      }
+      while (!unansweredCalls.isEmpty() && unansweredCalls.element().isDone()) {
+        unansweredCalls.remove();
       }
     });
   }
