@@ -23,7 +23,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Evaluator {
   private static final long SNAPSHOT_INTERVAL_MS = 30_000;
-  private static final long PUBLISH_INTERVAL_MS = 1_000;
+  private static final long PUBLISH_INTERVAL_MS = 5_000;
+
+  /** Applies after a change of epoch, for which a switch and a retirement wait. */
+  private static final long URGENT_INTERVAL_MS = 1_000;
+
   private static final long MAX_DISPATCH_STALENESS_MS = 4_000;
   private static final int MAX_GROUPS_PER_RECORD = 500;
 
@@ -65,13 +69,11 @@ final class Evaluator {
     if (context.loop().monotonicMs() - follower.freshAsOfMs() <= MAX_DISPATCH_STALENESS_MS) {
       dispatchStep.runIfDue(0);
     }
-    boolean needsOldSegment =
-        snapshotProgress.checkpoint().position().epoch()
-            < follower.progress().checkpoint().position().epoch();
+    boolean needsOldSegment = getEpoch(snapshotProgress) < getEpoch(follower.progress());
     if (!follower.hasPartialRecord()) {
-      snapshotStep.runIfDue(needsOldSegment ? PUBLISH_INTERVAL_MS : SNAPSHOT_INTERVAL_MS);
+      snapshotStep.runIfDue(needsOldSegment ? URGENT_INTERVAL_MS : SNAPSHOT_INTERVAL_MS);
     }
-    publishStep.runIfDue(PUBLISH_INTERVAL_MS);
+    publishStep.runIfDue(hasUnpublishedEpoch() ? URGENT_INTERVAL_MS : PUBLISH_INTERVAL_MS);
   }
 
   void close() {
@@ -109,13 +111,30 @@ final class Evaluator {
         .thenRunAsync(() -> snapshotProgress = progress, context.loop());
   }
 
-  private CompletableFuture<?> publishProgress() {
+  private boolean hasUnpublishedEpoch() {
+    return collectProgress().entrySet().stream()
+        .anyMatch(entry -> {
+          PartitionProgress published = publishedProgress.get(entry.getKey());
+          return published == null || getEpoch(published) < getEpoch(entry.getValue());
+        });
+  }
+
+  private static int getEpoch(PartitionProgress progress) {
+    return progress.checkpoint().position().epoch();
+  }
+
+  private Map<Integer, PartitionProgress> collectProgress() {
     Map<Integer, PartitionProgress> progress = new TreeMap<>();
     follower
         .state()
         .prefixes()
         .forEach((partition, prefix) -> progress.put(partition, prefix.progress()));
     progress.put(context.systemPartition(), snapshotProgress);
+    return progress;
+  }
+
+  private CompletableFuture<?> publishProgress() {
+    Map<Integer, PartitionProgress> progress = collectProgress();
     return progress.equals(publishedProgress)
         ? CompletableFuture.completedFuture(null)
         : registrations
