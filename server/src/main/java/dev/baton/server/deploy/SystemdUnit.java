@@ -20,8 +20,7 @@ public final class SystemdUnit {
             ? "-Xms%1$dm -Xmx%1$dm".formatted(node.heapMb())
             : "-XX:InitialRAMPercentage=%1$d -XX:MaxRAMPercentage=%1$d"
                 .formatted(Math.max(1, HEAP_PERCENT_PER_HOST / colocatedCount));
-    // A failover runs code that is still cold, where profiling and C2 take more CPU than they save.
-    String compilerOption = node.role() == Role.CONTROLLER ? " -XX:TieredStopAtLevel=1" : "";
+
     return """
     [Unit]
     Description=Baton %2$s node %1$s
@@ -32,8 +31,8 @@ public final class SystemdUnit {
     [Service]
     User=baton
     UMask=0077
-        ReadWritePaths="%4$s"
-    Environment="BATON_JAVA_OPTIONS=%3$s @/opt/baton/bin/server.options"
+    ReadWritePaths="%4$s"
+    Environment="BATON_JAVA_OPTIONS=%3$s @/opt/baton/bin/server.options%5$s"
     ExecStart=/opt/baton/bin/baton server --config /etc/baton/%1$s/baton.yaml
     Restart=always
     RestartSec=1
@@ -48,6 +47,17 @@ public final class SystemdUnit {
     [Install]
     WantedBy=multi-user.target
     """
-        .formatted(node.name(), node.role(), heapOptions + compilerOption, dataRoot);
+        .formatted(node.name(), node.role(), heapOptions, dataRoot, selectRoleOptions(node.role()));
+  }
+
+  private static String selectRoleOptions(Role role) {
+    return switch (role) {
+      // A failover runs code that is still cold, where profiling and C2 take more CPU than they
+      // save.
+      case CONTROLLER -> " -XX:TieredStopAtLevel=1";
+      // No request waits for a job node. Short pauses would promote its buffers when it is behind.
+      case JOB -> " -XX:MaxGCPauseMillis=400";
+      case LOG, INGEST, QUERY -> "";
+    };
   }
 }

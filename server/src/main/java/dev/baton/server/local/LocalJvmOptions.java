@@ -40,16 +40,10 @@ public final class LocalJvmOptions {
           "-Xmn32m");
 
   /**
-   * For a JVM that computes on each event. Less inlining makes the optimizing compiler several
-   * times cheaper.
+   * For a JVM that computes on each event. A smaller region would make each large log record start
+   * a marking cycle.
    */
-  private static final List<String> HEAVY_LOAD_OPTIONS =
-      List.of(
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=800",
-          "-XX:MaxInlineLevel=6",
-          // A smaller region would make each large log record start a marking cycle.
-          "-XX:G1HeapRegionSize=8m");
+  private static final List<String> HEAVY_LOAD_OPTIONS = List.of("-XX:G1HeapRegionSize=8m");
 
   private LocalJvmOptions() {}
 
