@@ -167,7 +167,7 @@ public final class BlockBuilder {
    * fields come in the same order as in the previous row.
    */
   public int resolveField(byte[] utf8, int offset, int length) {
-    int field = columns.resolveName(utf8, offset, length);
+    int field = columns.names().resolveName(utf8, offset, length);
     if (field == fieldCount) {
       addField();
     }
@@ -176,6 +176,19 @@ public final class BlockBuilder {
 
   public int resolveField(byte[] utf8) {
     return resolveField(utf8, 0, utf8.length);
+  }
+
+  /**
+   * Returns the length of the name that came next in the previous row, if that name begins at
+   * {@code offset}, or else -1. A parser can then skip the name without scanning it.
+   */
+  public int matchPredictedField(byte[] utf8, int offset) {
+    return columns.names().matchPredictedName(utf8, offset);
+  }
+
+  /** Replaces {@link #resolveField} for the name that {@link #matchPredictedField} has found. */
+  public int resolvePredictedField() {
+    return columns.names().takePredictedName();
   }
 
   /** Puts a string. Lower-case hexadecimal IDs and UUIDs are recognized, and stored as bytes. */
@@ -231,7 +244,13 @@ public final class BlockBuilder {
   }
 
   private ColumnBuilder resolveColumn(int field, ValueType type) {
-    ColumnBuilder column = columns.resolveColumn(field, type);
+    ColumnBuilder column = fields[field].findColumn(type);
+    return column != null ? column : addColumn(field, type);
+  }
+
+  private ColumnBuilder addColumn(int field, ValueType type) {
+    ColumnBuilder column = columns.addColumn(type, field);
+    fields[field].addColumn(column);
     if (columns.columnCount() > MAX_COLUMN_COUNT + BlockFormat.SYSTEM_COLUMN_COUNT) {
       throw new BlockLimitException("distinct fields", MAX_COLUMN_COUNT);
     }

@@ -37,6 +37,12 @@ final class ColumnBuilder {
     dictionary.entries().clear();
   }
 
+  @Nullable ColumnBuilder findSibling(ValueType siblingType) {
+    return sibling == null || sibling.type == siblingType
+        ? sibling
+        : sibling.findSibling(siblingType);
+  }
+
   int getRow(int index) {
     return index < denseCount ? index : rows[index];
   }

@@ -2,25 +2,17 @@ package dev.baton.block;
 
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The columns of a block under construction, found by field name and type. Reusable. */
+/** The columns of a block under construction, and their names. Reusable. */
 final class ColumnSet {
   private static final long MAX_RETAINED_BYTES = 32 << 20;
 
-  private SliceTable names = new SliceTable();
+  private FieldNames names = new FieldNames();
   private BlockEncoder encoder = new BlockEncoder();
 
   /** The first {@code columnCount} are in use, beginning with the system columns. */
   private ColumnBuilder[] pool = new ColumnBuilder[16];
 
-  /** By name index: the head of the list of the field's columns. */
-  private @Nullable ColumnBuilder[] columnsByName = new ColumnBuilder[16];
-
-  /** By name index: the name that followed it last time. Rows mostly repeat their field order. */
-  private int[] successors = new int[16];
-
-  private int previousName;
   private int columnCount;
   private long bytesSinceCapacityCheck;
 
@@ -36,44 +28,12 @@ final class ColumnSet {
     return columnCount;
   }
 
-  /** Returns the index of a field name; new names get consecutive indexes from 0. */
-  int resolveName(byte[] name, int offset, int length) {
-    int predicted = successors[previousName];
-    if (predicted >= names.size() || !names.isEntryEqual(predicted, name, offset, length)) {
-      predicted = internName(name, offset, length);
-      successors[previousName] = predicted;
-    }
-    previousName = predicted;
-    return predicted;
-  }
-
-  private int internName(byte[] name, int offset, int length) {
-    int newIndex = names.size();
-    int index = names.internText(name, offset, length);
-    if (index == newIndex) {
-      if (index == successors.length) {
-        successors = Arrays.copyOf(successors, index * 2);
-        columnsByName = Arrays.copyOf(columnsByName, index * 2);
-      }
-      columnsByName[index] = null;
-    }
-    return index;
-  }
-
-  ColumnBuilder resolveColumn(int nameIndex, ValueType type) {
-    for (ColumnBuilder column = columnsByName[nameIndex]; column != null; column = column.sibling) {
-      if (column.type == type) {
-        return column;
-      }
-    }
-    ColumnBuilder column = addColumn(type, nameIndex);
-    column.sibling = columnsByName[nameIndex];
-    columnsByName[nameIndex] = column;
-    return column;
+  FieldNames names() {
+    return names;
   }
 
   long estimateDecodedBytes() {
-    long total = names.byteCount();
+    long total = names.table().byteCount();
     for (int i = 0; i < columnCount; i++) {
       total += pool[i].estimateDecodedBytes();
     }
@@ -81,7 +41,7 @@ final class ColumnSet {
   }
 
   byte[] encodeBlock(int rowCount) {
-    return encoder.encodeBlock(this, names, rowCount);
+    return encoder.encodeBlock(this, names.table(), rowCount);
   }
 
   /** Removes all fields and values, and frees the pooled arrays if they have grown large. */
@@ -94,16 +54,15 @@ final class ColumnSet {
               .filter(Objects::nonNull)
               .mapToLong(ColumnBuilder::getCapacityBytes)
               .sum();
-      if (capacityBytes + names.getCapacityBytes() > MAX_RETAINED_BYTES) {
+      if (capacityBytes + names.table().getCapacityBytes() > MAX_RETAINED_BYTES) {
         pool = new ColumnBuilder[16];
-        columnsByName = new ColumnBuilder[16];
-        successors = new int[16];
-        names = new SliceTable();
+
+        names = new FieldNames();
         encoder = new BlockEncoder();
       }
     }
     names.clear();
-    previousName = 0;
+
     columnCount = 0;
     addSystemColumns();
   }
@@ -114,7 +73,7 @@ final class ColumnSet {
     }
   }
 
-  private ColumnBuilder addColumn(ValueType type, int nameIndex) {
+  ColumnBuilder addColumn(ValueType type, int nameIndex) {
     if (columnCount == pool.length) {
       pool = Arrays.copyOf(pool, columnCount * 2);
     }

@@ -22,7 +22,21 @@ final class FieldState {
 
   private @Nullable ColumnBuilder lastColumn;
 
+  /** The head of the list of the field's columns, one for each type. */
+  private @Nullable ColumnBuilder firstColumn;
+
+  @Nullable ColumnBuilder findColumn(ValueType type) {
+    ColumnBuilder column = firstColumn;
+    return column == null || column.type == type ? column : column.findSibling(type);
+  }
+
+  void addColumn(ColumnBuilder column) {
+    column.sibling = firstColumn;
+    firstColumn = column;
+  }
+
   void clear() {
+    firstColumn = null;
     scopeColumn = null;
     lastColumn = null;
     nextRow = 0;

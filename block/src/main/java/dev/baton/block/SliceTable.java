@@ -17,7 +17,10 @@ final class SliceTable {
   private static final int MAX_INITIAL_SLOT_COUNT = 512;
   private static final int SLOTS_PER_ENTRY = 3;
 
-  private byte[] bytes = new byte[16];
+  /** A slice up to this length fits two words. {@link #bytes} always has this much free space. */
+  private static final int SHORT_BYTES = 2 * Long.BYTES;
+
+  private byte[] bytes = new byte[2 * SHORT_BYTES];
   private int[] offsets = new int[3];
   private int[] hashes = new int[2];
 
@@ -78,29 +81,76 @@ final class SliceTable {
   }
 
   private int internSlice(byte[] source, int offset, int length, boolean validateText) {
+    if (size == 0) {
+      return validateText && !Bytes.isAscii(source, offset, length)
+          ? internValidText(source, offset, length)
+          : appendEntry(source, offset, length, 0);
+    }
     if (size == 1 && isEntryEqual(0, source, offset, length)) {
       return 0;
     }
-    int hash = 0;
-    int slot = 0;
-    if (size > 0) {
-      if (size * SLOTS_PER_ENTRY >= slotCount) {
-        growSlots();
+    if (size * SLOTS_PER_ENTRY >= slotCount) {
+      growSlots();
+    }
+    if (length > SHORT_BYTES) {
+      return internLongSlice(source, offset, length, validateText);
+    }
+    if (offset > source.length - SHORT_BYTES) {
+      System.arraycopy(source, offset, bytes, byteCount(), length);
+      source = bytes;
+      offset = byteCount();
+    }
+    return internShortSlice(source, offset, length, validateText);
+  }
+
+  /**
+   * Hashes, compares, validates and copies the slice as two words, with no branch on its length.
+   */
+  private int internShortSlice(byte[] source, int offset, int length, boolean validateText) {
+    long low = Bytes.getLowWord(source, offset, length);
+    long high = Bytes.getHighWord(source, offset, length);
+    int hash = (int) HASHER.hashLongLongToLong(low, high);
+    int mask = slotCount - 1;
+    int slot = hash & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int index = slots[slot] - 1;
+      if (hashes[index] == hash
+          && getLength(index) == length
+          && Bytes.getLowWord(bytes, offsets[index], length) == low
+          && Bytes.getHighWord(bytes, offsets[index], length) == high) {
+        return index;
       }
-      hash = HASHER.hashBytesToInt(source, offset, length);
-      slot = findSlot(slots, slotCount, hash, source, offset, length);
-      if (slots[slot] != 0) {
-        return slots[slot] - 1;
+    }
+    if (validateText && !Bytes.isAscii(low | high)) {
+      return internValidText(source, offset, length);
+    }
+    int start = reserveEntries(1, length);
+    Bytes.setLong(bytes, start, low);
+    Bytes.setLong(bytes, start + Long.BYTES, high);
+    slots[slot] = size + 1;
+    return commitEntry(start + length, hash);
+  }
+
+  private int internLongSlice(byte[] source, int offset, int length, boolean validateText) {
+    int hash = HASHER.hashBytesToInt(source, offset, length);
+    int mask = slotCount - 1;
+    int slot = hash & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int index = slots[slot] - 1;
+      if (hashes[index] == hash && isEntryEqual(index, source, offset, length)) {
+        return index;
       }
     }
     if (validateText && !Bytes.isAscii(source, offset, length)) {
-      byte[] valid = new String(source, offset, length, UTF_8).getBytes(UTF_8);
-      return internBytes(valid, 0, valid.length);
+      return internValidText(source, offset, length);
     }
-    if (size > 0) {
-      slots[slot] = size + 1;
-    }
+    slots[slot] = size + 1;
     return appendEntry(source, offset, length, hash);
+  }
+
+  private int internValidText(byte[] source, int offset, int length) {
+    byte[] valid = new String(source, offset, length, UTF_8).getBytes(UTF_8);
+    return internBytes(valid, 0, valid.length);
   }
 
   /**
@@ -119,20 +169,17 @@ final class SliceTable {
     slotCount = 0;
   }
 
-  /** Returns the slot that has the slice, or else the empty slot where it belongs. */
-  private int findSlot(
-      int[] table, int tableSize, int hash, byte[] source, int offset, int length) {
-    for (int slot = hash & (tableSize - 1); ; slot = (slot + 1) & (tableSize - 1)) {
-      int index = table[slot] - 1;
-      if (index < 0 || (hashes[index] == hash && isEntryEqual(index, source, offset, length))) {
-        return slot;
-      }
-    }
-  }
-
   private void computeHashes() {
     for (int index = 0; index < size; index++) {
-      hashes[index] = HASHER.hashBytesToInt(bytes, offsets[index], getLength(index));
+      int offset = offsets[index];
+      int length = getLength(index);
+      hashes[index] =
+          length > SHORT_BYTES
+              ? HASHER.hashBytesToInt(bytes, offset, length)
+              : (int)
+                  HASHER.hashLongLongToLong(
+                      Bytes.getLowWord(bytes, offset, length),
+                      Bytes.getHighWord(bytes, offset, length));
     }
   }
 
@@ -163,8 +210,12 @@ final class SliceTable {
   private int appendEntry(byte[] source, int offset, int length, int hash) {
     int start = reserveEntries(1, length);
     System.arraycopy(source, offset, bytes, start, length);
+    return commitEntry(start + length, hash);
+  }
+
+  private int commitEntry(int endOffset, int hash) {
     hashes[size] = hash;
-    offsets[size + 1] = start + length;
+    offsets[size + 1] = endOffset;
     return size++;
   }
 
@@ -175,8 +226,10 @@ final class SliceTable {
       hashes = Arrays.copyOf(hashes, Math.max(size + count, size * 2));
       offsets = Arrays.copyOf(offsets, hashes.length + 1);
     }
-    if (bytes.length - start < totalLength) {
-      bytes = Arrays.copyOf(bytes, Math.max(start + totalLength, bytes.length + bytes.length / 2));
+    if (bytes.length - start - SHORT_BYTES < totalLength) {
+      bytes =
+          Arrays.copyOf(
+              bytes, Math.max(start + totalLength + SHORT_BYTES, bytes.length + bytes.length / 2));
     }
     return start;
   }

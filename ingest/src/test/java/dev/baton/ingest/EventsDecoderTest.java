@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +117,30 @@ class EventsDecoderTest {
     assertThatThrownBy(() -> decodeEvents(BATCH, body))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void nameIsNotMistakenForASimilarOneOfThePreviousEvent() {
+    List<JsonNode> events =
+        Stream.of(
+                "ab",
+                "ab",
+                "ab",
+                "abc",
+                "abc",
+                "ab",
+                "a",
+                "a\\n",
+                "a\\n",
+                "a\\n",
+                "a\n",
+                "a\":1,\"b",
+                "a\":1,\"b",
+                "a")
+            .map(name ->
+                TestBatches.createEvent("api", TestBatches.ARRIVAL_TIME, 1, Map.of(name, 1)))
+            .toList();
+    assertThat(decodeEvents(BATCH, Json.toBytes(events))).containsExactlyElementsOf(events);
   }
 
   @Test

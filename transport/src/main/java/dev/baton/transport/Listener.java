@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A listening port and its connections, which it drops after a long pause of the process. */
 public final class Listener implements Service {
   private static final int MAX_CONNECTION_COUNT = 65_536;
+  private static final int MAX_ACCEPTS_PER_TURN = 1_024;
   private static final long CLOSE_TIMEOUT_MS = 1_000;
 
   private final PauseDetector pauses = new PauseDetector(ThreadEventLoop::readMonotonicMs);
@@ -43,6 +45,10 @@ public final class Listener implements Service {
         threads
             .createServerBootstrap()
             .option(ChannelOption.SO_REUSEADDR, true)
+            // With Netty's 16, a busy thread would leave a burst of connections queued for seconds.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_TURN))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -8,7 +8,7 @@ import java.time.temporal.ChronoUnit;
 public final class EventSink {
   private static final int HEAP_BYTES_PER_VALUE = 18;
   private static final int HEAP_BYTES_PER_ROW = 60;
-  private static final int HEAP_BYTES_PER_FIELD = 500;
+  private static final int HEAP_BYTES_PER_FIELD = 600;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final BlockBuilder builder;

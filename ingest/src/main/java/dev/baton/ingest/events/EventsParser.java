@@ -25,12 +25,17 @@ final class EventsParser {
   private final EventSink sink;
   private final BlockBuilder builder;
   private final int spanIdField;
+  private final byte[] bodyArray;
+
+  /** Until this is set, the bytes of each known name are also its JSON. */
+  private boolean hasEscapedName;
 
   EventsParser(Slice body, String dataset, EventSink sink) {
     this.json = new JsonReader(body);
     this.sink = sink;
     this.builder = sink.builder();
     this.spanIdField = builder.resolveField(SPAN_ID);
+    this.bodyArray = body.array();
     byte[] name = dataset.getBytes(UTF_8);
     builder.setDataset(name, 0, name.length);
   }
@@ -97,8 +102,8 @@ final class EventsParser {
       throw new InvalidInputException(
           "data " + json.abbreviateText() + " is not an object of fields");
     }
-    for (json.beginObject(); json.readNextName(); ) {
-      int field = sink.resolveField(json.text(), json.textOffset(), json.textLength());
+    for (json.beginObject(); json.beginNextName(); ) {
+      int field = readFieldName();
       switch (json.peekByte()) {
         case '"' -> readString(field);
         case 't', 'f' -> builder.putBoolean(field, json.readBoolean());
@@ -110,6 +115,16 @@ final class EventsParser {
         default -> readNumber(field);
       }
     }
+  }
+
+  private int readFieldName() {
+    int length = hasEscapedName ? -1 : builder.matchPredictedField(bodyArray, json.position());
+    if (length >= 0 && json.skipName(length)) {
+      return builder.resolvePredictedField();
+    }
+    json.finishName();
+    hasEscapedName |= json.isTextConverted();
+    return sink.resolveField(json.text(), json.textOffset(), json.textLength());
   }
 
   private void readString(int field) {

@@ -53,6 +53,11 @@ public final class JsonReader {
     return isTextInScratch ? scratch : input;
   }
 
+  /** Returns whether the current text may differ from its bytes in the document. */
+  public boolean isTextConverted() {
+    return isTextInScratch;
+  }
+
   public int textOffset() {
     return textOffset;
   }
@@ -108,10 +113,37 @@ public final class JsonReader {
 
   /** Reads the next member's name, or consumes the end of the object and returns false. */
   public boolean readNextName() {
+    boolean hasName = beginNextName();
+    if (hasName) {
+      finishName();
+    }
+    return hasName;
+  }
+
+  /** Like {@link #readNextName}, but stops after the name's opening quote. */
+  public boolean beginNextName() {
     if (!advanceInContainer('}', "',' or '}'")) {
       return false;
     }
-    readString();
+    consumeByte('"', "a string");
+    return true;
+  }
+
+  /** Reads the name that {@link #beginNextName} has begun. */
+  public void finishName() {
+    finishString();
+    consumeByte(':', "':'");
+  }
+
+  /**
+   * Skips the begun name if it ends after {@code length} bytes, which the caller knows to have no
+   * quote, backslash or control character.
+   */
+  public boolean skipName(int length) {
+    if (length >= end - position || input[position + length] != '"') {
+      return false;
+    }
+    position += length + 1;
     consumeByte(':', "':'");
     return true;
   }
@@ -123,6 +155,10 @@ public final class JsonReader {
 
   public void readString() {
     consumeByte('"', "a string");
+    finishString();
+  }
+
+  private void finishString() {
     int special = JsonStrings.findSpecialByte(input, position, end);
     if (special < end && input[special] == '"') {
       setText(false, position, special - position);

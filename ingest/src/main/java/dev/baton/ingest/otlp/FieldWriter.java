@@ -175,7 +175,9 @@ final class FieldWriter {
    */
   void copyAttributes(int tag) {
     while (input.seekField(tag)) {
-      copyAttribute(true);
+      if (!copyShortAttribute()) {
+        copyAttribute(true);
+      }
     }
   }
 
@@ -184,7 +186,7 @@ final class FieldWriter {
    * attribute; the caller must then finish the event with {@link #copyAttributes}.
    */
   boolean copyOrdinaryAttribute() {
-    return copyAttribute(false);
+    return copyShortAttribute() || copyAttribute(false);
   }
 
   /** Copies an embedded AnyValue. */
@@ -203,6 +205,56 @@ final class FieldWriter {
       default -> nestedValues.putJson(field, json -> nestedValues.writeMember(json, tag, 0));
     }
     input.exitMessage(outerLimit);
+  }
+
+  /**
+   * The fast path for an ordinary scalar attribute under 128 bytes, laid out as every encoder does.
+   * Returns false, without advancing, for any other.
+   *
+   * <pre>length KEY keyLength key VALUE valueLength memberTag member</pre>
+   */
+  private boolean copyShortAttribute() {
+    byte[] array = input.array;
+    int start = input.position();
+    int remainingBytes = input.remainingBytes();
+    if (remainingBytes < 3) {
+      return false;
+    }
+    int length = array[start];
+    int keyLength = array[start + 2];
+    int memberLength = length - keyLength - 5;
+    int member = start + keyLength + 6;
+    if (length >= remainingBytes
+        || keyLength < 0
+        || memberLength < 1
+        || array[start + 1] != NestedValueWriter.KEY
+        || array[member - 3] != NestedValueWriter.VALUE
+        || array[member - 2] != memberLength + 1) {
+      return false;
+    }
+    int field = sink.resolveField(array, start + 3, keyLength);
+    if (field <= serviceNameHandle || !copyScalar(field, array[member - 1], member, memberLength)) {
+      return false;
+    }
+    input.skipBytes(1 + length);
+    return true;
+  }
+
+  /** Returns false unless the {@code length} bytes at {@code offset} are exactly one scalar. */
+  private boolean copyScalar(int field, int tag, int offset, int length) {
+    int firstByte = input.array[offset];
+    if (tag == NestedValueWriter.STRING_VALUE && firstByte == length - 1) {
+      sink.putString(field, input.array, offset + 1, length - 1);
+    } else if (tag == NestedValueWriter.INT_VALUE && input.isShortVarintAt(offset, length)) {
+      builder.putLong(field, input.getShortVarint(offset, length));
+    } else if (tag == NestedValueWriter.DOUBLE_VALUE && length == Double.BYTES) {
+      builder.putDouble(field, Double.longBitsToDouble(input.getFixed64(offset)));
+    } else if (tag == NestedValueWriter.BOOL_VALUE && length == 1 && firstByte >= 0) {
+      builder.putBoolean(field, firstByte != 0);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private boolean copyAttribute(boolean acceptsSpecial) {

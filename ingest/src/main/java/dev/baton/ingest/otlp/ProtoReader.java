@@ -18,6 +18,7 @@ final class ProtoReader {
   static final int BYTES = 2;
   static final int FIXED32 = 5;
 
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -63,7 +64,25 @@ final class ProtoReader {
   }
 
   long readFixed64() {
-    return (long) LONGS.get(array, skipBytes(Long.BYTES));
+    return getFixed64(skipBytes(Long.BYTES));
+  }
+
+  long getFixed64(int offset) {
+    return (long) LONGS.get(array, offset);
+  }
+
+  /** Returns whether a varint of exactly {@code length} bytes, at most 8, is at {@code offset}. */
+  boolean isShortVarintAt(int offset, int length) {
+    return offset <= array.length - Long.BYTES
+        && Long.numberOfTrailingZeros(~getFixed64(offset) & CONTINUATION_BITS) == 8 * length - 1;
+  }
+
+  /** Decodes what {@link #isShortVarintAt} has accepted, with no branch on its length. */
+  long getShortVarint(int offset, int length) {
+    long bits = getFixed64(offset) & (-1L >>> (Long.SIZE - 8 * length));
+    bits = (bits & 0x007f007f007f007fL) | ((bits & 0x7f007f007f007f00L) >>> 1);
+    bits = (bits & 0x00003fff00003fffL) | ((bits & 0x3fff00003fff0000L) >>> 2);
+    return (bits & 0x000000000fffffffL) | ((bits & 0x0fffffff00000000L) >>> 4);
   }
 
   double readDouble() {
