@@ -3,6 +3,7 @@ package dev.baton.writer.host;
 import dev.baton.writer.protocol.Ownership;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -18,6 +19,8 @@ final class AcquisitionPolicy {
   private static final long NO_APPEND_TIMEOUT_MS = 2_500;
   private static final long MAX_HEALTHY_SILENCE_MS = 500;
   private static final long DELAY_PER_RANK_MS = 1_500;
+  private static final long DELAY_PER_LIVE_RANK_MS = 5_000;
+  private static final long USUAL_TAKEOVER_MS = 600;
   private static final long CREATION_DELAY_PER_RANK_MS = 10_000;
   private static final long REBALANCE_DELAY_MS = 2_000;
   private static final long REBALANCE_DELAY_AFTER_FAILURE_MS = 10_000;
@@ -41,6 +44,7 @@ final class AcquisitionPolicy {
   private boolean hasHeardWriter;
   private boolean isWriterStopping;
   private boolean wasIsolated;
+  private boolean hasHeardFirstStandby;
   private long silenceMs;
   private long silenceAtRouteReadMs = -1;
 
@@ -107,6 +111,22 @@ final class AcquisitionPolicy {
     }
   }
 
+  /** Returns the standby whose takeover this one awaits, once that takes longer than usual. */
+  Optional<String> findLateStandby() {
+    return silenceAtRouteReadMs < 0
+            || silenceMs < silenceAtRouteReadMs + USUAL_TAKEOVER_MS
+            || hasHeardFirstStandby
+        ? Optional.empty()
+        : rankStandbys().stream().findFirst().filter(first -> !first.equals(nodeName));
+  }
+
+  /**
+   * Waits longer for a standby that is only slow. Competing would add to the load that slows it.
+   */
+  void recordStandbyReply() {
+    hasHeardFirstStandby = silenceAtRouteReadMs >= 0;
+  }
+
   /** Returns how many partitions the node may receive at once. A node that just started is slow. */
   int getMaxReceiveCount() {
     return isWriterStopping ? MAX_RECEIVE_COUNT : MAX_REBALANCE_COUNT;
@@ -143,10 +163,7 @@ final class AcquisitionPolicy {
     int writerIndex = candidates.indexOf(writer);
     boolean isPreferred = writerIndex < 0 || index < writerIndex;
     long rankDelayMs = (isPreferred ? index : index - 1) * DELAY_PER_RANK_MS;
-    boolean isOwnTurn =
-        silenceAtRouteReadMs < 0
-            || silenceMs >= silenceAtRouteReadMs + getTakeoverRank() * DELAY_PER_RANK_MS;
-    if (isOwnTurn && silenceMs >= (hasHeardWriter ? SILENCE_TIMEOUT_MS : NO_APPEND_TIMEOUT_MS)) {
+    if (isOwnTurn() && silenceMs >= (hasHeardWriter ? SILENCE_TIMEOUT_MS : NO_APPEND_TIMEOUT_MS)) {
       return Action.TAKE_OVER;
     }
     if (silenceMs >= MAX_HEALTHY_SILENCE_MS) {
@@ -163,15 +180,21 @@ final class AcquisitionPolicy {
     silenceMs = 0;
     silenceAtRouteReadMs = -1;
     wasIsolated = false;
+    hasHeardFirstStandby = false;
+  }
+
+  private boolean isOwnTurn() {
+    long delayPerRankMs = hasHeardFirstStandby ? DELAY_PER_LIVE_RANK_MS : DELAY_PER_RANK_MS;
+    return silenceAtRouteReadMs < 0
+        || silenceMs >= silenceAtRouteReadMs + rankStandbys().indexOf(nodeName) * delayPerRankMs;
   }
 
   /** Ranks standbys in the writer's zone last, because they may have failed with it. */
-  private int getTakeoverRank() {
+  private List<String> rankStandbys() {
     String writerZone = zones.apply(writer);
     return candidates.stream()
         .filter(candidate -> !candidate.equals(writer))
         .sorted(Comparator.comparing(candidate -> zones.apply(candidate).equals(writerZone)))
-        .toList()
-        .indexOf(nodeName);
+        .toList();
   }
 }

@@ -16,6 +16,7 @@ import dev.baton.writer.protocol.HeartbeatReply;
 import dev.baton.writer.protocol.HeartbeatRequest;
 import dev.baton.writer.protocol.Ownership;
 import dev.baton.writer.protocol.SealRequest;
+import dev.baton.writer.protocol.TailReply;
 import dev.baton.writer.protocol.WriterMethods;
 import java.util.List;
 import java.util.Locale;
@@ -123,6 +124,15 @@ final class PartitionAgent {
     if (!needsState && state.window().idCount() > 0) {
       state = createEmptyState();
     }
+  }
+
+  Optional<String> findLateStandby() {
+    return policy.findLateStandby();
+  }
+
+  void applyStandbyReply(TailReply reply) {
+    host.directory().offerOwnership(partition, reply.ownership());
+    policy.recordStandbyReply();
   }
 
   void applyHeartbeat(HeartbeatRequest request, HeartbeatReply reply) {

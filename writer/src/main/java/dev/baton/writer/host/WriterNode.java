@@ -6,6 +6,8 @@ import dev.baton.writer.protocol.BatchedPoll;
 import dev.baton.writer.protocol.HeartbeatReply;
 import dev.baton.writer.protocol.HeartbeatRequest;
 import dev.baton.writer.protocol.Ownership;
+import dev.baton.writer.protocol.TailReply;
+import dev.baton.writer.protocol.TailRequest;
 import dev.baton.writer.protocol.WriterMethods;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class WriterNode {
   private final WriterEndpoints endpoints;
   private final DetectorClock clock;
   private final BatchedPoll<HeartbeatRequest, HeartbeatReply> heartbeats;
+  private final BatchedPoll<TailRequest, TailReply> standbyLookups;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile Status status =
       new Status(List.of(), List.of("the writers have not started"), 0);
@@ -56,6 +59,12 @@ public final class WriterNode {
             host.transport(),
             WriterMethods.HEARTBEAT,
             (request, reply, _) -> agents.get(request.partition()).applyHeartbeat(request, reply));
+    this.standbyLookups =
+        new BatchedPoll<>(
+            host.loop(),
+            host.transport(),
+            WriterMethods.LOOKUP,
+            (request, reply, _) -> agents.get(request.partition()).applyStandbyReply(reply));
     this.clock = new DetectorClock(host.loop().monotonicMs());
     heartbeats.setRoundTripListener(clock::recordRoundTrip);
     node.health().addReadinessCheck(() -> status.problems());
@@ -116,9 +125,14 @@ public final class WriterNode {
         heartbeats.addRequest(
             agent.getOwnership().writer(),
             new HeartbeatRequest(agent.partition(), agent.state().window().endIndex()));
+        agent
+            .findLateStandby()
+            .ifPresent(
+                standby -> standbyLookups.addRequest(standby, new TailRequest(agent.partition())));
       }
     }
     heartbeats.sendRequests();
+    standbyLookups.sendRequests();
   }
 
   private void publishStatus() {

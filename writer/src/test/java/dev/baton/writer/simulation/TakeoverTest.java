@@ -61,6 +61,20 @@ class TakeoverTest {
   }
 
   @Test
+  void secondStandbyWaitsLongerForALiveOneButNotForEver() {
+    Scenario.runScript(scenario -> {
+      scenario.network.cutLink("ingest-1", SimulatedMetadata.HOST);
+      scenario.getProcess("ingest-0").crash();
+
+      scenario.simulation.advanceTime(5_000);
+      assertThat(scenario.getEpoch()).isEqualTo(1);
+
+      scenario.simulation.advanceTime(2_000);
+      assertThat(scenario.getSegment().writer()).isEqualTo("ingest-2");
+    });
+  }
+
+  @Test
   void restartedNodeTakesOverFromItsEarlierIncarnation() {
     Scenario.runScript(scenario -> {
       History.Submission earlier = scenario.appendBatch("ingest-1");
