@@ -41,6 +41,12 @@ confirmed, the simulation fails (`experiments/broken-builds`).
   5.0, 4.3 and 2.9 s after, while steady acks had slowed from 0.25 to 0.65 s. It stays because it removes two serial steps.
 - **Producers look up a new writer on their append connections.** With a method of their own, one stall made 200 ingest nodes
   open about 17,000 more TLS connections.
+- **A node asks about six standbys per lookup round.** It used to ask all, every 150 ms: up to 118,000 calls/s among 133
+  survivors (computed), while the route cache gives the same answer within 50 ms.
+- **A later standby waits 5 s instead of 1.5 s for a first one that answers.** On saturated machines the short delay ran out:
+  170 fences for 88 takeovers. A longer fixed delay would have slowed the case of two dead nodes.
+- **The controller leaves a partition's standbys alone until one has taken over.** Rebalancing after 4 s could replace them by
+  nodes without state, which wait another 2.5 s. We found this by reading, and did not see it in a run.
 
 ## Overload
 

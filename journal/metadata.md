@@ -24,6 +24,34 @@ a connection is used until its first failure and then replaced. That is possible
 nothing is ephemeral: liveness comes from direct heartbeats, and the controller leader is whichever
 hosts the ZooKeeper leader.
 
+## A gateway instead of a session per node
+
+That design did not scale to 200 ingest nodes. An election cost each of them a new thread pool, TLS
+context, handshake and session, and a reread of about 500 pages. Each route change then cost a
+notification and a read per node. Serving these sessions was over a third of a surviving controller's
+CPU in the 12 s around a failover.
+
+Now only a controller talks to its ZooKeeper server, on loopback. Nodes call the controllers on
+standing RPC connections, and a controller holds their calls during an election. One long poll per node
+carries a transaction ID per table, which is valid on every controller, so a failover reloads nothing.
+Barriers and reads of changed pages are shared by all clients of a controller.
+
+Seconds after the leader's zone froze; the first fault of one run each, 200 ingest processes on 120 cores:
+
+| Step | A session per node | Gateway |
+| --- | --- | --- |
+| A quorum exists again | 1.44 | 1.25 |
+| The median node has a controller | 1.84 | 1.32 |
+| The median takeover has read its route | 2.04 | 1.40 |
+| It has fenced | 3.03 | 1.93 |
+| Longest ack stall | 4.3 | 3.3 |
+
+The second run also had bounded writer lookups (`fence.md`), so the last two rows are not the gateway's
+gain alone. The cost is one more local hop per call, and that all clients' requests share one session's order.
+
+We kept the transaction logic in the client. Had the controller run it, one that resumed after a
+freeze would have executed commits from its socket buffers, and could have recreated a deleted ledger.
+
 ## Unknown outcomes
 
 A commit that is repeated on a new connection may find its own first attempt. ZooKeeper's node
@@ -32,15 +60,19 @@ An entry's version is therefore a random number chosen by the committer. It cost
 each write. In exchange a failover in the middle of a takeover's commit gives a definite result,
 unless the entry has been overwritten again.
 
+The write itself still checked only ZooKeeper's node version, so a client that paused between the
+read and the write could overwrite an entry that had been deleted and recreated. Tombstones would grow
+with every ledger, and one counter per table would make 256 concurrent deletions retry each other. Each
+page now has one of 1,024 generation counters, which a deletion raises and every write checks.
+
 `sync` followed by a read is not linearizable under a deposed leader, so each read follows a
 transaction without effect. The two are pipelined, and cost one round trip and one group commit.
 
 ## Large tables
 
-One node per environment would make each of 200 clients check 30,000 nodes after a failover, at the
-moment when takeovers need the ensemble. Large tables are hashed into 64 compressed buckets, and a
-client asks for 64 modification IDs. The cost is that a change rewrites a whole bucket. We did not
-build the unbucketed form for comparison.
+Large tables are hashed into compressed buckets, 64 for the environments, so that a controller mirrors
+and a client loads few pages. The cost is that a change rewrites a whole bucket. We did not build the
+unbucketed form for comparison.
 
 ## Old and empty disks
 
@@ -54,12 +86,29 @@ leader that lacks the commit, which could bring back a route whose writer was fe
 | After a start, accept a leader only if all members answer and none is ahead of it | Chosen. |
 
 The price is availability under a double fault: with one controller down, a second that restarts on
-a good disk waits for the first. Ingest and queries continue meanwhile.
+a good disk waits for the first. Ingest and queries continue meanwhile. The restart alone already costs
+the quorum, so no fault of one zone is affected. Trusting the member that never restarted would not be
+safe: it is the one that may lag.
+
+A member that cannot load its files sets them aside and starts empty, but only once both others have
+loaded data. Doing so unconditionally would turn three damaged disks into a new, empty cluster.
+
+## Review against the source of ZooKeeper 3.9.6
+
+| Source | Finding | Result |
+| --- | --- | --- |
+| `ClientCnxn.SendThread` | A call queued after a disconnection fails only after two sleeps, of up to 2 s together | The session fails its calls itself |
+| `FinalRequestProcessor` | A multi-read's reply has no size limit, but the client disconnects above its own. 256 pages per request did not bound it. | The client has no limit; poll replies are cut at 1 MiB per table |
+| `NIOServerCnxn` | An oversized request closes the connection, which the client took for a failover and repeated | Refused with its size |
+| `ClientCnxn.EventThread` | A multi reports its first failed operation as the whole call's code, with all results | As assumed |
+| `DataTree` | Watch events carry their transaction ID | Polls rely on it |
+| `FastLeaderElection` | A deposed leader that can send but not receive wins again; agreement takes a fixed 200 ms | Its votes are ignored for 700 ms |
+| `Learner` | A follower that connects before the leader listens sleeps 100 ms, and tries five times | 60 ms |
 
 ## Bug: a controller could not restart after 30,000 environments were created
 
 A zone loss under `fleet` left its controller failing with "Unreasonable length". ZooKeeper reads its
 packet limit once per process. We set it when the server started, which is early enough in a new
 cluster. After a restart, though, the controller's own client reaches a peer first, and fixes the
-limit at 1 MiB. The limit is now set before any client exists. No local test had restarted a
+limit at 1 MiB. The limit is now set before the server and its only client start. No local test had restarted a
 controller with a large transaction in its log.
