@@ -9,7 +9,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Runs protocol classes on a network thread. A task that throws halts the process. */
-record NetworkEventLoop(ScheduledExecutorService thread) implements EventLoop {
+public record NetworkEventLoop(ScheduledExecutorService thread) implements EventLoop {
   @Override
   public long monotonicMs() {
     return ThreadEventLoop.readMonotonicMs();

@@ -5,10 +5,12 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
 
 /**
  * Separate connections for batch reads, so that large replies delay no append, fence or poll.
@@ -22,7 +24,13 @@ final class BatchReadClient extends ChannelClients {
 
   BatchReadClient(ClientConfiguration configuration, EventLoopGroup threads, BookKeeper client)
       throws IOException {
-    super(configuration, threads, client);
+    super(configuration, threads, client.getMainWorkerPool(), client);
+  }
+
+  /** Connects unless it is connected, so that a takeover's first read waits for no handshake. */
+  void connectTo(String bookie) {
+    Optional.ofNullable(lookupClient(BookieId.parse(bookie)))
+        .ifPresent(PerChannelBookieClientPool::initialize);
   }
 
   boolean hasRepliedSince(String bookie, long monotonicMs) {

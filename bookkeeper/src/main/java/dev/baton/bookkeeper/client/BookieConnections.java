@@ -5,6 +5,7 @@ import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.security.PeerSecurity;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.Json;
 import dev.baton.common.Service;
@@ -12,6 +13,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.LogServerSettings;
+import dev.baton.transport.NetworkEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -57,7 +59,7 @@ public final class BookieConnections implements Service {
   private final BookieDirectory directory;
   private final BookKeeper client;
   private final BatchReadClient batchReads;
-  private final EventLoopGroup threads;
+  private final EventLoopGroup thread;
 
   /** Blocks until the list of bookies has loaded. */
   public BookieConnections(String logCluster, ClusterAccess cluster) {
@@ -68,19 +70,22 @@ public final class BookieConnections implements Service {
         new TableLedgerManager(cluster.metadata(), LedgerRecord.getTable(logCluster)),
         directory);
     PeerSecurity.configureClient(configuration, cluster.credentials());
-    threads =
+
+    thread =
         EventLoopUtil.getClientEventLoopGroup(
-            configuration, new DefaultThreadFactory("bookkeeper-io", true));
+            configuration, new DefaultThreadFactory("bookkeeper", true));
     try {
       client =
           BookKeeper.forConfig(configuration)
-              .eventLoopGroup(threads)
+              .eventLoopGroup(thread)
               .allocator(ByteBufAllocator.DEFAULT)
               .build();
-      new ChannelClients(configuration, threads, client).replaceStockClients();
+      new ChannelClients(
+              configuration, thread, ClientThread.createWorkerPool(thread.next()), client)
+          .replaceStockClients();
       batchReads =
           new BatchReadClient(
-              new ClientConfiguration(configuration).setReadEntryTimeout(8), threads, client);
+              new ClientConfiguration(configuration).setReadEntryTimeout(8), thread, client);
     } catch (IOException | InterruptedException | BKException e) {
       throw new UnavailableException("cannot create a client of log cluster " + logCluster, e);
     }
@@ -154,12 +159,21 @@ public final class BookieConnections implements Service {
     } catch (InterruptedException | BKException e) {
       throw new UnavailableException("cannot close the BookKeeper client", e);
     } finally {
-      threads.shutdownGracefully();
+      thread.shutdownGracefully();
     }
   }
 
   boolean hasRepliedSince(String bookie, long monotonicMs) {
     return batchReads.hasRepliedSince(bookie, monotonicMs);
+  }
+
+  void connectForReads(String bookie) {
+    batchReads.connectTo(bookie);
+  }
+
+  /** Returns the one thread that runs the connections and the ledgers' callbacks. */
+  EventLoop getLoop() {
+    return new NetworkEventLoop(thread.next());
   }
 
   BookKeeper getClient() {
@@ -239,10 +253,10 @@ public final class BookieConnections implements Service {
   }
 
   private static ClientConfiguration createConfiguration() {
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
+
     ClientConfiguration configuration = new ClientConfiguration();
     configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    configuration.setUseV2WireProtocol(true).setNumIOThreads(threadCount).setNumWorkerThreads(1);
+    configuration.setUseV2WireProtocol(true).setNumIOThreads(1).setNumWorkerThreads(1);
     // One failed bookie changes nothing: the other two confirm, and it repairs itself later.
     configuration.setEnsemblePlacementPolicy(ZonePlacement.class).setDelayEnsembleChange(true);
     // Recovery moves on quickly from a frozen bookie. enableParallelRecoveryRead has no effect, and

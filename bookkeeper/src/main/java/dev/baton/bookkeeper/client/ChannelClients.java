@@ -4,9 +4,12 @@ import dev.baton.bookkeeper.security.ClientAuthentication;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.common.util.OrderedExecutor;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClientImpl;
@@ -17,42 +20,56 @@ import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 
 /**
- * Connections to bookies that disconnect without waiting. After a failed TLS upgrade, BookKeeper's
- * connections wait for a network thread while they hold a lock that this thread may need.
+ * Connections to bookies that disconnect without waiting. On a close and after a failed TLS
+ * upgrade, BookKeeper's connections wait for a network thread while they hold a lock that this
+ * thread may need.
  */
 class ChannelClients extends BookieClientImpl {
   private final ClientConfiguration configuration;
   private final EventLoopGroup threads;
+  private final OrderedExecutor workers;
   private final BookKeeper client;
   private final ClientAuthentication authentication = new ClientAuthentication();
 
-  ChannelClients(ClientConfiguration configuration, EventLoopGroup threads, BookKeeper client)
+  ChannelClients(
+      ClientConfiguration configuration,
+      EventLoopGroup threads,
+      OrderedExecutor workers,
+      BookKeeper client)
       throws IOException {
     super(
         configuration,
         threads,
         ByteBufAllocator.DEFAULT,
-        client.getMainWorkerPool(),
+        workers,
         client.getClientCtx().getScheduler(),
         NullStatsLogger.INSTANCE,
         client.getBookieAddressResolver());
     this.configuration = configuration;
     this.threads = threads;
+    this.workers = workers;
     this.client = client;
     authentication.init(configuration);
   }
 
   /**
-   * Takes the place of the unused client's own connections, for which BookKeeper has no setting.
+   * Takes the place of the unused client's own connections and worker thread, for which BookKeeper
+   * has no setting.
    */
   void replaceStockClients() {
     client.getClientCtx().getBookieClient().close();
+    client.getMainWorkerPool().shutdown();
+    setClientField("bookieClient", this);
+    setClientField("mainWorkerPool", workers);
+  }
+
+  private void setClientField(String name, Object value) {
     try {
-      Field field = BookKeeper.class.getDeclaredField("bookieClient");
+      Field field = BookKeeper.class.getDeclaredField(name);
       field.setAccessible(true);
-      field.set(client, this);
+      field.set(client, value);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot set BookKeeper.bookieClient", e);
+      throw new LinkageError("cannot set BookKeeper." + name, e);
     }
   }
 
@@ -67,7 +84,7 @@ class ChannelClients extends BookieClientImpl {
         forceV3
             ? new ClientConfiguration(configuration).setUseV2WireProtocol(false)
             : configuration,
-        client.getMainWorkerPool(),
+        workers,
         threads,
         ByteBufAllocator.DEFAULT,
         bookie,
@@ -79,6 +96,20 @@ class ChannelClients extends BookieClientImpl {
       @Override
       public void disconnect(boolean wait) {
         super.disconnect(false);
+      }
+
+      @Override
+      public void close(boolean wait) {
+        super.close(false);
+      }
+
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        // By default, a large reply is copied again whenever it outgrows its buffer.
+        context
+            .pipeline()
+            .get(LengthFieldBasedFrameDecoder.class)
+            .setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
       }
 
       @Override

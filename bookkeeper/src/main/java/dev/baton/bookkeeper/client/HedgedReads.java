@@ -1,14 +1,12 @@
 package dev.baton.bookkeeper.client;
 
+import dev.baton.common.Cancellable;
+import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
-import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
-import io.netty.util.HashedWheelTimer;
-import io.netty.util.Timeout;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -20,21 +18,18 @@ import org.jspecify.annotations.Nullable;
  * answering other reads, because hedging would double the load exactly when the client or the
  * bookie is saturated. Thread-safe.
  */
-final class HedgedReads implements Service {
+final class HedgedReads {
   private static final long SILENCE_MS = 120;
-  private static final long TICK_MS = 50;
+  private static final long MIN_PAUSE_MS = 100;
 
   private final BookieConnections connections;
   private final BookieStates states;
-  private final HashedWheelTimer timer =
-      new HashedWheelTimer(
-          Thread.ofPlatform().name("bookie-hedge").daemon().factory(),
-          TICK_MS,
-          TimeUnit.MILLISECONDS);
+  private final EventLoop loop;
 
   HedgedReads(BookieConnections connections, BookieStates states) {
     this.connections = connections;
     this.states = states;
+    this.loop = connections.getLoop();
   }
 
   /** Completes with an empty list only if every bookie replies that it lacks the entries. */
@@ -48,13 +43,8 @@ final class HedgedReads implements Service {
         new Read(
             states.rankBookies(bookies),
             bookie -> connections.readEntries(bookie, ledgerId, fromOffset, endOffset, maxBytes));
-    read.askNextBookie();
+    loop.execute(read::askNextBookie);
     return read.result;
-  }
-
-  @Override
-  public void close() {
-    timer.stop();
   }
 
   private final class Read {
@@ -78,9 +68,10 @@ final class HedgedReads implements Service {
       String bookie = bookies.get(index);
       AtomicBoolean hasMovedOn = new AtomicBoolean();
       long startMs = ThreadEventLoop.readMonotonicMs();
-      Timeout hedge = scheduleHedge(bookie, hasMovedOn);
-      reader
-          .apply(bookie)
+      Cancellable hedge = scheduleHedge(bookie, hasMovedOn);
+      // Composing contains the exception of a closing client, which would be fatal on this loop.
+      CompletableFuture.completedFuture(bookie)
+          .thenCompose(reader)
           .whenComplete((entries, failure) -> {
             hedge.cancel();
             if (failure == null && !entries.isEmpty()) {
@@ -95,25 +86,24 @@ final class HedgedReads implements Service {
           });
     }
 
-    private Timeout scheduleHedge(String bookie, AtomicBoolean hasMovedOn) {
+    private Cancellable scheduleHedge(String bookie, AtomicBoolean hasMovedOn) {
       long dueMs = ThreadEventLoop.readMonotonicMs() + SILENCE_MS;
-      return timer.newTimeout(
-          _ -> {
+      return loop.schedule(
+          SILENCE_MS,
+          () -> {
             if (result.isDone() || hasMovedOn.get()) {
               return;
             }
             long nowMs = ThreadEventLoop.readMonotonicMs();
             // After a pause of this process, every bookie seems silent.
-            boolean wasPaused = nowMs - dueMs > 2 * TICK_MS;
+            boolean wasPaused = nowMs - dueMs > MIN_PAUSE_MS;
             if (wasPaused || connections.hasRepliedSince(bookie, nowMs - SILENCE_MS)) {
               scheduleHedge(bookie, hasMovedOn);
             } else if (!hasMovedOn.getAndSet(true)) {
               states.suspectBookie(bookie);
               askNextBookie();
             }
-          },
-          SILENCE_MS,
-          TimeUnit.MILLISECONDS);
+          });
     }
 
     private void recordMiss(@Nullable Throwable failure) {

@@ -5,6 +5,8 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -59,11 +61,16 @@ final class LedgerAppender implements SegmentAppender {
         .exceptionallyCompose(cause -> LedgerStore.translateFailure("close", id, cause));
   }
 
+  /** The three connections share this copy, and BookKeeper releases it. Each would make its own. */
+  private static ByteBuf copyToDirectMemory(byte[] record) {
+    return ByteBufAllocator.DEFAULT.directBuffer(record.length).writeBytes(record);
+  }
+
   private void sendRecord(byte[] record, CompletableFuture<Long> result) {
     long deadlineMs = ThreadEventLoop.readMonotonicMs() + BookieConnections.APPEND_TIMEOUT_MS;
     CompletableFuture<Long> write =
         failure == null
-            ? ledger.writeAsync(nextOffset++, record)
+            ? ledger.writeAsync(nextOffset++, copyToDirectMemory(record))
             : CompletableFuture.failedFuture(failure);
     write.whenCompleteAsync(
         (offset, cause) -> {

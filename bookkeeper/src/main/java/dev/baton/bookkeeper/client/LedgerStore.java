@@ -27,7 +27,7 @@ public final class LedgerStore implements SegmentStore {
   private final LogCluster logCluster;
   private final LedgerTable ledgers;
   private final BookieConnections connections;
-  private final BookieMonitor monitor;
+
   private final BookieStates states = new BookieStates();
   private final HedgedReads reads;
   private final SendWindow window = new SendWindow();
@@ -36,7 +36,7 @@ public final class LedgerStore implements SegmentStore {
     this.logCluster = logCluster;
     ledgers = new LedgerTable(cluster.metadata(), logCluster.name());
     connections = new BookieConnections(logCluster.name(), cluster);
-    monitor = new BookieMonitor(connections, states, cluster.zone());
+    BookieMonitor.startPolling(connections, states, cluster.zone());
     reads = new HedgedReads(connections, states);
   }
 
@@ -128,9 +128,8 @@ public final class LedgerStore implements SegmentStore {
 
   @Override
   public void close() {
-    monitor.close();
+
     connections.close();
-    reads.close();
   }
 
   static <T> CompletableFuture<T> translateFailure(

@@ -20,25 +20,25 @@ public record StoredEntry(byte[] header, byte[] payload) {
 
   /** Copies {@code entry}, or throws {@link CorruptDataException}. */
   public static StoredEntry copyOf(ByteBuf entry) {
-    if (!isIntact(entry)) {
-      throw new CorruptDataException(
-          "an entry of " + entry.readableBytes() + " bytes fails its checksum");
+    if (entry.readableBytes() >= HEADER_BYTES) {
+      byte[] header = ByteBufUtil.getBytes(entry, entry.readerIndex(), HEADER_BYTES);
+      byte[] payload =
+          ByteBufUtil.getBytes(
+              entry, entry.readerIndex() + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES);
+      if (matchesChecksum(ByteBuffer.wrap(header), ByteBuffer.wrap(payload))) {
+        return new StoredEntry(header, payload);
+      }
     }
-    return new StoredEntry(
-        ByteBufUtil.getBytes(entry, entry.readerIndex(), HEADER_BYTES),
-        ByteBufUtil.getBytes(
-            entry, entry.readerIndex() + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES));
+    throw new CorruptDataException(
+        "an entry of " + entry.readableBytes() + " bytes fails its checksum");
   }
 
   public static boolean isIntact(ByteBuf entry) {
-    if (entry.readableBytes() < HEADER_BYTES) {
-      return false;
-    }
     int start = entry.readerIndex();
-    CRC32C checksum = new CRC32C();
-    checksum.update(entry.nioBuffer(start, CHECKSUM_INDEX));
-    checksum.update(entry.nioBuffer(start + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES));
-    return (int) checksum.getValue() == entry.getInt(start + CHECKSUM_INDEX);
+    return entry.readableBytes() >= HEADER_BYTES
+        && matchesChecksum(
+            entry.nioBuffer(start, HEADER_BYTES),
+            entry.nioBuffer(start + HEADER_BYTES, entry.readableBytes() - HEADER_BYTES));
   }
 
   public static long getLedgerId(ByteBuf entry) {
@@ -64,5 +64,12 @@ public record StoredEntry(byte[] header, byte[] payload) {
   /** Returns the end that was confirmed to this entry's sender when it was sent. */
   public long confirmedEnd() {
     return ByteBuffer.wrap(header).getLong(LAST_CONFIRMED_INDEX) + 1;
+  }
+
+  private static boolean matchesChecksum(ByteBuffer header, ByteBuffer payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.slice(header.position(), CHECKSUM_INDEX));
+    checksum.update(payload);
+    return (int) checksum.getValue() == header.getInt(header.position() + CHECKSUM_INDEX);
   }
 }

@@ -2,8 +2,6 @@ package dev.baton.bookkeeper.security;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.common.TlsFiles;
-import dev.baton.transport.TlsContexts;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -28,11 +26,7 @@ public final class MutualTls implements SecurityHandlerFactory {
 
   @Override
   public void init(NodeType type, AbstractConfiguration configuration, ByteBufAllocator allocator) {
-    TlsFiles files = requireNonNull(PeerSecurity.getCredentials(configuration).tls());
-    context =
-        type == NodeType.Server
-            ? TlsContexts.createForRpcServer(files)
-            : TlsContexts.createForRpcClient(files);
+    context = PeerSecurity.getTlsContext(configuration);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -27,7 +28,7 @@ import java.util.stream.Collectors;
 final class LedgerRepairer {
   private static final int BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_ENTRY_COUNT = 1_024;
-  private static final int MAX_BYTES_PER_SECOND = 32 << 20;
+  private static final int MAX_BYTES_PER_SECOND = 64 << 20;
 
   private final String self;
   private final TableCache<LedgerRecord> ledgers;
@@ -42,6 +43,10 @@ final class LedgerRepairer {
   private final Map<Long, Long> verifiedEnds = new HashMap<>();
 
   private final Set<String> failedPeers = new HashSet<>();
+
+  /** The journal syncs in order, so this covers all earlier copies. */
+  private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
+
   private volatile int incompleteLedgerCount;
   private volatile boolean hasFinishedPass;
 
@@ -72,6 +77,7 @@ final class LedgerRepairer {
     failedPeers.clear();
     List<LedgerRecord> incomplete =
         assigned.stream().filter(ledger -> !verifyLedger(ledger, getTargetEnd(ledger))).toList();
+    endLimbo(assigned);
     int remainingCount = incomplete.size();
     incompleteLedgerCount = remainingCount;
     for (LedgerRecord ledger : incomplete) {
@@ -79,6 +85,7 @@ final class LedgerRepairer {
         incompleteLedgerCount = --remainingCount;
       }
     }
+    endLimbo(incomplete);
     hasFinishedPass = true;
   }
 
@@ -111,14 +118,23 @@ final class LedgerRepairer {
             targetEnd,
             true);
     verifiedEnds.put(ledgerId, verifiedEnd);
-    if (ledger.isClosed()
-        || guard
-            .findBoundedLimbo(ledgerId)
-            .filter(limbo -> limbo.end() <= verifiedEnd)
-            .isPresent()) {
-      guard.clearLimbo(ledgerId);
-    }
+
     return verifiedEnd >= targetEnd;
+  }
+
+  /** Ends the limbo of the {@code candidates} that are closed, or verified up to their bound. */
+  private void endLimbo(List<LedgerRecord> candidates) {
+    Futures.awaitResult(lastCopy);
+    for (LedgerRecord ledger : candidates) {
+      long verifiedEnd = verifiedEnds.getOrDefault(ledger.ledgerId(), 0L);
+      if (ledger.isClosed()
+          || guard
+              .findBoundedLimbo(ledger.ledgerId())
+              .filter(limbo -> limbo.end() <= verifiedEnd)
+              .isPresent()) {
+        guard.clearLimbo(ledger.ledgerId());
+      }
+    }
   }
 
   /** Looks the ledger up for each batch, because it may be trimmed or deleted meanwhile. */
@@ -129,6 +145,7 @@ final class LedgerRepairer {
         return true;
       }
       if (!bookie.isWritable()
+          || lastCopy.isCompletedExceptionally()
           || !copyBatch(ledger, requireNonNull(verifiedEnds.get(ledgerId)), targetEnd)) {
         return false;
       }
@@ -146,8 +163,7 @@ final class LedgerRepairer {
     for (String peer : ledger.listPeers(self)) {
       List<StoredEntry> entries = readFromPeer(peer, ledger.ledgerId(), missingOffset, gapEnd);
       if (!entries.isEmpty()) {
-        Futures.awaitResult(
-            Futures.collectAll(entries.stream().map(bookie::restoreEntry).toList()));
+        entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
         bandwidth.acquire(
             entries.stream()
                 .mapToInt(entry -> entry.header().length + entry.payload().length)

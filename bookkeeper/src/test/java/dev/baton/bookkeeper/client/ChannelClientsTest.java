@@ -32,7 +32,9 @@ class ChannelClientsTest {
     ClientConfiguration configuration = createConfiguration();
     Semaphore blocker = new Semaphore(0);
     try (BookKeeper client = BookKeeper.forConfig(configuration).eventLoopGroup(threads).build()) {
-      new ChannelClients(configuration, threads, client).replaceStockClients();
+      new ChannelClients(
+              configuration, threads, ClientThread.createWorkerPool(threads.next()), client)
+          .replaceStockClients();
       PerChannelBookieClient connection =
           ((BookieClientImpl) client.getClientCtx().getBookieClient())
               .create(BookieId.parse("blue-1"), null, null, false);

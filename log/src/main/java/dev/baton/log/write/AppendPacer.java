@@ -8,30 +8,54 @@ import java.util.Set;
 
 /**
  * Gathers the appends of a node's writers into bursts, which then share thread wake-ups, packets
- * and the log servers' fsyncs. A node that has been quiet appends at once. Confined to its loop.
+ * and the log servers' fsyncs. A burst waits while more batches keep arriving, so its size follows
+ * the load, and clients that wait for their acks are not held for nothing. A node that has been
+ * quiet appends at once. Confined to its loop.
  */
 public final class AppendPacer {
   private static final long MIN_BURST_INTERVAL_MS = 10;
+  private static final long MAX_BURST_INTERVAL_MS = 40;
+
+  /** A burst is due once no batch has arrived for this long. */
+  private static final long ARRIVAL_GAP_MS = 10;
 
   private final EventLoop loop;
   private final DeadlineTimer timer;
   private final Set<Runnable> waitingTasks = new LinkedHashSet<>();
-  private long nextBurstMs;
+  private long lastBurstMs;
+  private long lastArrivalMs;
 
   public AppendPacer(EventLoop loop) {
     this.loop = loop;
-    this.timer = new DeadlineTimer(loop, this::runBurst);
-    this.nextBurstMs = loop.monotonicMs();
+    this.timer = new DeadlineTimer(loop, this::runBurstIfDue);
+    this.lastBurstMs = loop.monotonicMs() - MAX_BURST_INTERVAL_MS;
+    this.lastArrivalMs = lastBurstMs;
+  }
+
+  /** Notes that a writer has accepted a batch. */
+  void recordArrival() {
+    lastArrivalMs = loop.monotonicMs();
   }
 
   /** Runs {@code task} once in the next burst, however often it is submitted before that. */
   void runInNextBurst(Runnable task) {
     waitingTasks.add(task);
-    timer.runNoLaterThan(nextBurstMs);
+    timer.runNoLaterThan(getNextBurstMs());
   }
 
-  private void runBurst() {
-    nextBurstMs = loop.monotonicMs() + MIN_BURST_INTERVAL_MS;
+  private long getNextBurstMs() {
+    return Math.clamp(
+        lastArrivalMs + ARRIVAL_GAP_MS,
+        lastBurstMs + MIN_BURST_INTERVAL_MS,
+        lastBurstMs + MAX_BURST_INTERVAL_MS);
+  }
+
+  private void runBurstIfDue() {
+    if (loop.monotonicMs() < getNextBurstMs()) {
+      timer.runNoLaterThan(getNextBurstMs());
+      return;
+    }
+    lastBurstMs = loop.monotonicMs();
     List<Runnable> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
     tasks.forEach(Runnable::run);

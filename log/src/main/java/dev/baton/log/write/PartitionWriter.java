@@ -131,6 +131,7 @@ public final class PartitionWriter {
     }
     CompletableFuture<Position> ack = acks.addBatch(batch);
     assembler.addBatch(batch);
+    context.pacer().recordArrival();
     scheduleAppend();
     return ack;
   }

@@ -21,8 +21,8 @@ import java.util.function.Consumer;
  * batch several appends, and bounds the delay that tailing adds. Confined to its loop.
  */
 final class TailPoller implements TailSource {
-  private static final long POLL_INTERVAL_MS = 100;
-  private static final int MAX_MISSED_POLL_COUNT = 10;
+  private static final long POLL_INTERVAL_MS = 200;
+  private static final int MAX_MISSED_POLL_COUNT = 5;
 
   private static final class Subscription {
     final List<Consumer<Tail>> listeners = new CopyOnWriteArrayList<>();

@@ -1,0 +1,50 @@
+package dev.baton.log.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AppendPacerTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final AppendPacer pacer = new AppendPacer(loop);
+  private final long startMs = loop.monotonicMs();
+  private final List<Long> burstTimesMs = new ArrayList<>();
+  private final Runnable task = this::recordBurst;
+
+  @Test
+  void appendsALoneBatchAtOnce() {
+    submitBatches(2, 100);
+
+    assertThat(burstTimesMs).containsExactly(0L, 100L);
+  }
+
+  @Test
+  void boundsTheWaitWhileBatchesKeepArriving() {
+    submitBatches(30, 3);
+
+    assertThat(burstTimesMs).containsExactly(0L, 40L, 80L);
+  }
+
+  @Test
+  void endsTheWaitWhenBatchesStopArriving() {
+    submitBatches(3, 3);
+    loop.advanceTime(100);
+
+    assertThat(burstTimesMs).containsExactly(0L, 16L);
+  }
+
+  private void recordBurst() {
+    burstTimesMs.add(loop.monotonicMs() - startMs);
+  }
+
+  private void submitBatches(int count, long intervalMs) {
+    for (int index = 0; index < count; index++) {
+      pacer.recordArrival();
+      pacer.runInNextBurst(task);
+      loop.advanceTime(intervalMs);
+    }
+  }
+}
