@@ -1,12 +1,13 @@
-"""HTTP client for the public API of the nodes in a cluster.json."""
+"""HTTP client for the public API of the nodes in a cluster.json.
 
+It uses asyncio: with a thread per request, the recorder itself stalled after a long fault.
+"""
+
+import asyncio
 import collections
-import concurrent.futures
-import http.client
 import json
 import random
 import ssl
-import time
 import urllib.parse
 
 from history import get_time
@@ -25,8 +26,21 @@ def add_cluster_arguments(parser):
     parser.add_argument("--ca-certificate", help="PEM file of the authority for https URLs")
 
 
+async def _read_response(reader):
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    headers = dict(line.lower().split(": ", 1) for line in lines)
+    body = await reader.readexactly(int(headers["content-length"]))
+    return {
+        "status": int(status_line.split()[1]),
+        # Invalid UTF-8 is kept, for the checker to find.
+        "body": body.decode(errors="surrogateescape"),
+        "position": headers.get("baton-position"),
+        "retry_after": headers.get("retry-after"),
+    }
+
+
 class Cluster:
-    """Keeps idle connections to each node. Thread-safe."""
+    """Keeps idle connections to each node."""
 
     def __init__(self, arguments):
         with open(arguments.cluster_file, encoding="utf-8") as cluster_file:
@@ -35,50 +49,37 @@ class Cluster:
         self.nodes = description["nodes"]
         self._admin_token = description["admin_token"]
         self._tls = ssl.create_default_context(cafile=arguments.ca_certificate)
-        self._idle_connections = {node["name"]: collections.deque() for node in self.nodes}
-        self._busy_connections = {node["name"]: set() for node in self.nodes}
+        self._idle_connections = collections.defaultdict(list)
+        self._open_attempt_counts = collections.Counter()
         self._last_reply_times = collections.defaultdict(float)
-        self._executor = concurrent.futures.ThreadPoolExecutor(4096)
+        self._hedged_attempts = set()
 
     def select_nodes(self, role):
-        """Returns one random node of each zone that responds, in random order."""
+        """Returns one random node of each zone that responds, as a load balancer would."""
         candidates = [node for node in self.nodes if node["role"] == role]
         candidates = [node for node in candidates if not self._is_unresponsive(node)] or candidates
         random.shuffle(candidates)
         return list({node["zone"]: node for node in candidates}.values())
 
-    def send_once(self, node, path, token, body=None, headers=None):
+    async def send_once(self, node, path, token, body=None, headers=None):
         """Sends a GET, or a POST if body is present. A transport error has status NO_ANSWER."""
-        reply = {"node": node["name"], "sent": get_time()}
-        connection = self._acquire_connection(node)
-        self._busy_connections[node["name"]].add(connection)
+        name = node["name"]
+        reply = {"node": name, "sent": get_time()}
+        headers = {"Authorization": f"Bearer {token}"} | (headers or {})
+        self._open_attempt_counts[name] += 1
         try:
-            connection.request(
-                "GET" if body is None else "POST",
-                path,
-                body if body is None or isinstance(body, bytes) else json.dumps(body).encode(),
-                {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-                | (headers or {}),
-            )
-            response = connection.getresponse()
-            reply.update(
-                body=response.read().decode(),
-                status=response.status,
-                position=response.getheader("Baton-Position"),
-                retry_after=response.getheader("Retry-After"),
-            )
-            self._last_reply_times[node["name"]] = get_time()
-            self._busy_connections[node["name"]].remove(connection)
-            self._idle_connections[node["name"]].append(connection)
-        except (OSError, http.client.HTTPException) as error:
-            self._busy_connections[node["name"]].remove(connection)
-            connection.close()
-            if not isinstance(error, TimeoutError):
-                self._idle_connections[node["name"]].clear()
+            async with asyncio.timeout(ATTEMPT_TIMEOUT_SECONDS):
+                reply |= await self._send_request(node, path, body, headers)
+            self._last_reply_times[name] = get_time()
+        except (OSError, EOFError) as error:
             reply.update(status=NO_ANSWER, body=repr(error))
+            if not isinstance(error, TimeoutError):
+                for _, writer in self._idle_connections.pop(name, []):
+                    writer.transport.abort()
+        self._open_attempt_counts[name] -= 1
         return reply | {"received": get_time()}
 
-    def send_hedged(self, role, hedge_seconds, send_attempt):
+    async def send_hedged(self, role, hedge_seconds, send_attempt):
         """Returns the first final reply of send_attempt(node), or raises TimeoutError.
 
         Another zone is tried every hedge_seconds while earlier attempts stay open, so a frozen
@@ -90,57 +91,80 @@ class Cluster:
         while get_time() < deadline:
             for node in self.select_nodes(role):
                 if node["zone"] not in zones_by_attempt.values():
-                    zones_by_attempt[self._executor.submit(send_attempt, node)] = node["zone"]
-                finished, _ = concurrent.futures.wait(
-                    zones_by_attempt, hedge_seconds, concurrent.futures.FIRST_COMPLETED
+                    attempt = asyncio.create_task(send_attempt(node))
+                    zones_by_attempt[attempt] = node["zone"]
+                    self._hedged_attempts.add(attempt)
+                    attempt.add_done_callback(self._hedged_attempts.discard)
+                finished, _ = await asyncio.wait(
+                    zones_by_attempt, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED
                 )
                 for attempt in finished:
                     del zones_by_attempt[attempt]
                     if attempt.result()["status"] not in RETRYABLE_STATUSES:
                         return attempt.result()
                 if not zones_by_attempt:
-                    time.sleep(retry_delay)
+                    await asyncio.sleep(retry_delay)
                     retry_delay = min(2 * retry_delay, hedge_seconds)
         raise TimeoutError(f"no {role} node gave a final reply in {RETRY_TIMEOUT_SECONDS} s")
 
-    def fetch_json(self, role, path, token, body=None, hedge_seconds=5):
-        """Returns the parsed body of a 200 reply, and raises an error for any other final status."""
-        reply = self.send_hedged(
+    async def fetch_json(self, role, path, token, body=None, hedge_seconds=5):
+        """Returns the parsed body of a success, and raises an error for any other final status."""
+        reply = await self.send_hedged(
             role, hedge_seconds, lambda node: self.send_once(node, path, token, body)
         )
         if reply["status"] not in (200, 201):
             raise RuntimeError(f"{path}: status {reply['status']}: {reply['body']}")
         return json.loads(reply["body"])
 
-    def get_admin(self, path):
-        return self.fetch_json("controller", f"/admin/{path}", self._admin_token, hedge_seconds=0.5)
+    async def get_admin(self, path):
+        return await self.fetch_json(
+            "controller", f"/admin/{path}", self._admin_token, hedge_seconds=0.5
+        )
 
-    def post_admin(self, path, body=b""):
+    async def post_admin(self, path, body=b""):
         """Returns the final reply, which may be a 409 caused by an earlier attempt."""
-        return self.send_hedged(
+        return await self.send_hedged(
             "controller",
             5,
             lambda node: self.send_once(node, f"/admin/{path}", self._admin_token, body),
         )
 
-    def await_attempts(self):
-        """Waits for every open attempt. No hedged request may follow."""
-        self._executor.shutdown()
+    async def await_attempts(self):
+        """Waits for the attempts that are still open after another one was final."""
+        await asyncio.gather(*self._hedged_attempts)
 
     def _is_unresponsive(self, node):
-        # Thousands of attempts at a frozen node would all wake at once, and stall this process.
         return (
-            len(self._busy_connections[node["name"]]) >= MAX_ATTEMPTS_AT_SILENT_NODE
+            self._open_attempt_counts[node["name"]] >= MAX_ATTEMPTS_AT_SILENT_NODE
             and get_time() - self._last_reply_times[node["name"]] > SILENCE_SECONDS
         )
 
-    def _acquire_connection(self, node):
+    async def _send_request(self, node, path, body, headers):
+        url = urllib.parse.urlsplit(node["url"])
+        method, content = ("GET", b"") if body is None else ("POST", body)
+        if not isinstance(content, bytes):
+            content = json.dumps(content).encode()
+        headers |= {
+            "Host": url.netloc,
+            "Content-Type": "application/json",
+            "Content-Length": len(content),
+        }
+        lines = [
+            f"{method} {path} HTTP/1.1",
+            *(f"{key}: {value}" for key, value in headers.items()),
+        ]
+        if self._idle_connections[node["name"]]:
+            reader, writer = self._idle_connections[node["name"]].pop()
+        else:
+            tls = self._tls if url.scheme == "https" else None
+            reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=tls)
         try:
-            return self._idle_connections[node["name"]].pop()
-        except IndexError:
-            url = urllib.parse.urlsplit(node["url"])
-            if url.scheme == "https":
-                return http.client.HTTPSConnection(
-                    url.netloc, timeout=ATTEMPT_TIMEOUT_SECONDS, context=self._tls
-                )
-            return http.client.HTTPConnection(url.netloc, timeout=ATTEMPT_TIMEOUT_SECONDS)
+            if writer.is_closing():
+                raise ConnectionResetError("the node closed an idle connection")
+            writer.write("\r\n".join(lines).encode() + b"\r\n\r\n" + content)
+            response = await _read_response(reader)
+        except BaseException:
+            writer.transport.abort()
+            raise
+        self._idle_connections[node["name"]].append((reader, writer))
+        return response

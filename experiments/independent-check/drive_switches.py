@@ -1,9 +1,9 @@
 """Switches back and forth with pauses, aborts and rollbacks, then retires the first log cluster."""
 
 import argparse
+import asyncio
 import itertools
 import random
-import time
 
 from cluster import Cluster, add_cluster_arguments
 from history import HistoryWriter, get_time
@@ -29,84 +29,90 @@ class SwitchDriver:
         self._history = history
         self._deadline = deadline
 
-    def run_scenario(self, request, commands):
+    async def run_scenario(self, request, commands):
         """Runs one switch to a final state. A share of None waits for its completion."""
-        before = self.get_placement()
-        switch_id = self._start_switch(request)
+        before = await self.get_placement()
+        switch_id = await self._start_switch(request)
         for command, share in commands:
             if share is None:
-                self._await_final_state(switch_id, before)
+                await self._await_final_state(switch_id, before)
             else:
-                self._await_share(switch_id, share * random.uniform(0.5, 1.5))
-            self._send_command(f"switches/{switch_id}/{command}")
+                await self._await_share(switch_id, share * random.uniform(0.5, 1.5))
+            await self._send_command(f"switches/{switch_id}/{command}")
             if command == "abort":
-                self._await_final_state(switch_id, before)
+                await self._await_final_state(switch_id, before)
         if not commands or commands[-1][0] != "abort":
-            self._await_final_state(switch_id, before)
+            await self._await_final_state(switch_id, before)
 
-    def retire_cluster(self, name, successor):
+    async def retire_cluster(self, name, successor):
         self._deadline = float("inf")
-        if any(log_cluster == name for log_cluster, _ in self.get_placement()):
-            self.run_scenario({"target": successor}, [])
+        if any(log_cluster == name for log_cluster, _ in await self.get_placement()):
+            await self.run_scenario({"target": successor}, [])
         deadline = get_time() + 60
-        while (reply := self._send_command(f"log-clusters/{name}/retire"))[
+        while (reply := await self._send_command(f"log-clusters/{name}/retire"))[
             "status"
         ] != 200 and get_time() < deadline:
-            time.sleep(1)
+            await asyncio.sleep(1)
         self._history.add_record("retirement", **reply)
 
-    def get_placement(self):
+    async def get_placement(self):
         """Returns [log cluster, epoch] for each partition."""
         return [
             [entry["log_cluster"], entry["epoch"]]
-            for entry in self._cluster.get_admin("partitions")
+            for entry in await self._cluster.get_admin("partitions")
         ]
 
-    def _start_switch(self, request):
+    async def _start_switch(self, request):
         while True:
             # An attempt without an answer may have started the switch, so the list decides.
-            self._send_command("switches", request)
-            for switch in self._cluster.get_admin("switches"):
+            await self._send_command("switches", request)
+            for switch in await self._cluster.get_admin("switches"):
                 if switch["state"] not in FINAL_STATES and switch["target"] == request["target"]:
                     return switch["id"]
-            time.sleep(POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
 
-    def _send_command(self, path, body=b""):
-        reply = self._cluster.post_admin(path, body)
+    async def _send_command(self, path, body=b""):
+        reply = await self._cluster.post_admin(path, body)
         self._history.add_record("command", path=path, **reply)
         return reply
 
-    def _poll_switch(self, switch_id):
-        time.sleep(POLL_SECONDS)
-        switch = self._cluster.get_admin(f"switches/{switch_id}")
+    async def _poll_switch(self, switch_id):
+        await asyncio.sleep(POLL_SECONDS)
+        switch = await self._cluster.get_admin(f"switches/{switch_id}")
         self._history.add_record("switch", time=get_time(), **switch)
         return switch
 
-    def _await_share(self, switch_id, share):
+    async def _await_share(self, switch_id, share):
         while get_time() < self._deadline:
-            switch = self._poll_switch(switch_id)
+            switch = await self._poll_switch(switch_id)
             if (
                 switch["state"] in FINAL_STATES
                 or switch["moved_count"] >= share * switch["total_count"]
             ):
                 return
 
-    def _await_final_state(self, switch_id, before):
-        while (switch := self._poll_switch(switch_id))["state"] not in FINAL_STATES:
+    async def _await_final_state(self, switch_id, before):
+        while (switch := await self._poll_switch(switch_id))["state"] not in FINAL_STATES:
             if get_time() > self._deadline and switch["state"] == "running":
-                self._send_command(f"switches/{switch_id}/abort")
-        after = self.get_placement()
+                await self._send_command(f"switches/{switch_id}/abort")
+        after = await self.get_placement()
         if switch["state"] == "aborted":
-            time.sleep(1)
+            await asyncio.sleep(1)
         self._history.add_record(
-            "switch_end", switch=switch, before=before, after=after, later=self.get_placement()
+            "switch_end",
+            switch=switch,
+            before=before,
+            after=after,
+            later=await self.get_placement(),
         )
 
 
-def main():
+async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--output", required=True, type=argparse.FileType("w", bufsize=1), help="history file")
+    parser.add_argument(
+        "--output", required=True, type=argparse.FileType("w", bufsize=1), help="history file"
+    )
     parser.add_argument(
         "--duration", required=True, type=float, help="seconds until the last switch starts"
     )
@@ -123,11 +129,11 @@ def main():
     }
     scenarios = itertools.cycle(SCENARIOS)
     while get_time() < deadline:
-        log_clusters = [log_cluster for log_cluster, _ in driver.get_placement()]
+        log_clusters = [log_cluster for log_cluster, _ in await driver.get_placement()]
         target = min(arguments.log_clusters, key=log_clusters.count)
-        driver.run_scenario({"target": target} | pacing, next(scenarios))
-    driver.retire_cluster(*arguments.log_clusters)
+        await driver.run_scenario({"target": target} | pacing, next(scenarios))
+    await driver.retire_cluster(*arguments.log_clusters)
 
 
 if __name__ == "__main__":
-    main()
+    asyncio.run(main())

@@ -1,9 +1,9 @@
 """Records what the replicas, the audit and the consumer hold after the last batch."""
 
+import asyncio
 import collections
 import json
 import re
-import time
 
 from history import get_time
 
@@ -13,27 +13,24 @@ CATCH_UP_TIMEOUT_SECONDS = 90
 _LINE_POSITION = re.compile(rb'"partition":(\d+),.*?"sequence":(\d+)')
 
 
-def record_exports(cluster, history, environment, deadline):
+async def record_exports(cluster, history, environment, deadline):
     """Records each replica's export of the environment, and returns its number of events."""
     event_count = 0
     for partition in environment["partitions"]:
         while True:
             # Replicas may move during the export, so each attempt reads the placement again.
-            placement = next(
-                entry
-                for entry in cluster.get_admin("partitions")
-                if entry["partition"] == partition
-            )
+            placements = await cluster.get_admin("partitions")
+            placement = next(entry for entry in placements if entry["partition"] == partition)
             try:
                 exports = {
-                    replica: _export_replica(cluster, environment, partition, replica)
+                    replica: await _export_replica(cluster, environment, partition, replica)
                     for replica in placement["replicas"]
                 }
                 break
             except RuntimeError:
                 if get_time() > deadline:
                     raise
-                time.sleep(1)
+                await asyncio.sleep(1)
         for replica, events in exports.items():
             history.add_record(
                 "export",
@@ -46,13 +43,15 @@ def record_exports(cluster, history, environment, deadline):
     return event_count
 
 
-def _export_replica(cluster, environment, partition, replica):
+async def _export_replica(cluster, environment, partition, replica):
     events, sequence = [], 0
     while True:
         path = (
             f"/1/events?partition={partition}&from_sequence={sequence}&limit=1000&replica={replica}"
         )
-        reply = cluster.send_once(cluster.select_nodes("query")[0], path, environment["query_key"])
+        reply = await cluster.send_once(
+            cluster.select_nodes("query")[0], path, environment["query_key"]
+        )
         if reply["status"] != 200:
             raise RuntimeError(f"{path}: status {reply['status']}: {reply['body']}")
         page = json.loads(reply["body"])
@@ -62,9 +61,9 @@ def _export_replica(cluster, environment, partition, replica):
         sequence = page["next_sequence"]
 
 
-def record_audit(cluster, history, deadline):
-    while (audit := cluster.get_admin("audit"))["pending_count"] and get_time() < deadline:
-        time.sleep(1)
+async def record_audit(cluster, history, deadline):
+    while (audit := await cluster.get_admin("audit"))["pending_count"] and get_time() < deadline:
+        await asyncio.sleep(1)
     history.add_record(
         "audit", consistent=audit["consistent"], pending_count=audit["pending_count"]
     )

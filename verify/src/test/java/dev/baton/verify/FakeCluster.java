@@ -30,6 +30,7 @@ final class FakeCluster {
     NONE,
     ACK_WITHOUT_STORING,
     NO_DEDUPLICATION,
+    CHANGED_TEXT,
     INTERNAL_ERROR,
     STALL,
     REPLICA_SKIPS_EVENT,
@@ -103,6 +104,9 @@ final class FakeCluster {
                 .put("offset", events.size())
                 .put("sequence", events.size()));
       }
+    }
+    if (isFirstRequest && defect == Defect.CHANGED_TEXT) {
+      events.getFirst().withObjectProperty("data").put("check.text", "changed");
     }
     return new Reply(
         200,

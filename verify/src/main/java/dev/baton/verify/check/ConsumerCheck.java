@@ -1,7 +1,8 @@
 package dev.baton.verify.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.baton.common.Json;
+import dev.baton.common.EventJson;
+import dev.baton.common.InvalidInputException;
 import dev.baton.verify.api.Deadline;
 import dev.baton.verify.check.Violation.Kind;
 import dev.baton.verify.history.StoredEvent;
@@ -95,8 +96,8 @@ final class ConsumerCheck {
   private void addLine(byte[] line) {
     lineCount++;
     try {
-      addEvent(Json.MAPPER.readTree(line));
-    } catch (IOException | IllegalArgumentException e) {
+      addEvent(EventJson.parseTree(line));
+    } catch (InvalidInputException | IllegalArgumentException e) {
       recordDefect("line " + lineCount + " is not an event: " + e.getMessage());
     }
   }

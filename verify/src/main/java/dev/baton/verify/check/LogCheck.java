@@ -105,6 +105,8 @@ final class LogCheck {
     if (event.fingerprint() != EventIdentity.computeFingerprint(event.id())) {
       reportViolation(
           Kind.CORRUPT_EVENT, event + " has the wrong fingerprint " + event.fingerprint());
+    } else if (!event.isIntact()) {
+      reportViolation(Kind.CORRUPT_EVENT, event + " has other fields than were sent");
     }
   }
 

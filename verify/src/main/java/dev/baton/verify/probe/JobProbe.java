@@ -8,6 +8,7 @@ import dev.baton.verify.check.ClusterCheck;
 import dev.baton.verify.check.Violation;
 import dev.baton.verify.history.EventIdentity;
 import dev.baton.verify.history.LogPosition;
+import dev.baton.verify.history.ProbeFields;
 import dev.baton.verify.history.TestEnvironment;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,7 +32,7 @@ final class JobProbe {
         RuleHandle.createRule(
             context.queryNodes(),
             environment,
-            "/1/slos/" + ProbeBatch.DATASET,
+            "/1/slos/" + ProbeFields.DATASET,
             RuleHandle.defineSlo(
                 "probe",
                 filterFingerprint(">=", 0),
@@ -41,7 +42,7 @@ final class JobProbe {
         RuleHandle.createRule(
             context.queryNodes(),
             environment,
-            "/1/triggers/" + ProbeBatch.DATASET,
+            "/1/triggers/" + ProbeFields.DATASET,
             RuleHandle.defineTrigger(
                 "probe",
                 Map.of("op", "COUNT"),

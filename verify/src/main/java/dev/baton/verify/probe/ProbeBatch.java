@@ -2,6 +2,7 @@ package dev.baton.verify.probe;
 
 import dev.baton.common.Json;
 import dev.baton.verify.history.EventIdentity;
+import dev.baton.verify.history.ProbeFields;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
@@ -14,8 +15,6 @@ import java.util.stream.LongStream;
  * with an odd ID identifies itself by the sub-millisecond digits of its time.
  */
 record ProbeBatch(long id, int eventCount, Instant createdAt) {
-  static final String DATASET = "probe";
-
   /** The SLO counts events with a lower fingerprint as good; the trigger matches the others. */
   static final int GOOD_FINGERPRINT_LIMIT = 3 << (EventIdentity.FINGERPRINT_BITS - 2);
 
@@ -39,16 +38,7 @@ record ProbeBatch(long id, int eventCount, Instant createdAt) {
             .toString();
     return Json.toBytes(
         streamEventIds()
-            .mapToObj(eventId ->
-                Map.of(
-                    "time",
-                    time,
-                    "data",
-                    Map.of(
-                        EventIdentity.ID_FIELD,
-                        eventId,
-                        EventIdentity.FINGERPRINT_FIELD,
-                        EventIdentity.computeFingerprint(eventId))))
+            .mapToObj(eventId -> Map.of("time", time, "data", ProbeFields.createFields(eventId)))
             .toList());
   }
 

@@ -15,6 +15,7 @@ import dev.baton.verify.check.TimeBounds;
 import dev.baton.verify.check.Violation.Kind;
 import dev.baton.verify.check.Violations;
 import dev.baton.verify.history.LogPosition;
+import dev.baton.verify.history.ProbeFields;
 import dev.baton.verify.history.TestEnvironment;
 import dev.baton.verify.probe.EntryNodeTracker.Outcome;
 import java.io.IOException;
@@ -117,7 +118,7 @@ public final class ProbeSender implements Service {
   private Optional<LogPosition> sendAttempt(
       ClusterFile.Node node, TestEnvironment environment, ProbeBatch batch) {
     HttpRequest.Builder request =
-        HttpClients.createRequest(node.url() + "/1/batch/" + ProbeBatch.DATASET, ATTEMPT_TIMEOUT)
+        HttpClients.createRequest(node.url() + "/1/batch/" + ProbeFields.DATASET, ATTEMPT_TIMEOUT)
             .header("X-Honeycomb-Team", environment.ingestKey())
             .POST(HttpRequest.BodyPublishers.ofByteArray(batch.encodeBody()));
     batch.getIdempotencyKey().ifPresent(key -> request.header("Idempotency-Key", key));

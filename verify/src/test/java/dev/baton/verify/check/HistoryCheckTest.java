@@ -68,7 +68,8 @@ class HistoryCheckTest {
   void detectsChangedField() {
     StoredEvent last = stored.removeLast();
     stored.add(
-        new StoredEvent(last.position(), last.sequence(), last.id(), last.fingerprint() + 1, 0));
+        new StoredEvent(
+            last.position(), last.sequence(), last.id(), last.fingerprint() + 1, 0, true));
     assertThat(checkHistory()).containsExactly(Kind.CORRUPT_EVENT);
   }
 
@@ -206,7 +207,8 @@ class HistoryCheckTest {
               events.size(),
               id,
               EventIdentity.computeFingerprint(id),
-              0));
+              0,
+              true));
     }
     return events;
   }
