@@ -45,7 +45,9 @@ import java.util.function.Supplier;
  */
 public final class ControlService {
 
-  private static final long TRIM_INTERVAL_MS = 2_000;
+  private static final long MIN_TRIM_INTERVAL_MS = 2_000;
+  private static final long MAX_TRIM_INTERVAL_MS = 10_000;
+  private static final int TRIMS_PER_RETENTION = 30;
   private static final long METRICS_INTERVAL_MS = 2_000;
   private static final long ORPHAN_INTERVAL_MS = 60_000;
 
@@ -103,6 +105,11 @@ public final class ControlService {
                 ? List.of()
                 : List.of("the partitions have not been placed yet"));
 
+    long trimIntervalMs =
+        Math.clamp(
+            settings.minRetentionMs() / TRIMS_PER_RETENTION,
+            MIN_TRIM_INTERVAL_MS,
+            MAX_TRIM_INTERVAL_MS);
     List<Service> services =
         List.of(
             new PeriodicTask(
@@ -111,13 +118,13 @@ public final class ControlService {
                 isLeader,
                 placement::updatePlacements),
             new PeriodicTask(
-                "retention-sampling", TRIM_INTERVAL_MS, () -> true, trimmer::sampleProgress),
+                "retention-sampling", trimIntervalMs, () -> true, trimmer::sampleProgress),
             new PeriodicTask(
                 "metrics",
                 METRICS_INTERVAL_MS,
                 () -> true,
                 () -> metrics.updateGauges(status.get(), isLeader.getAsBoolean())),
-            new PeriodicTask("trimming", TRIM_INTERVAL_MS, isLeader, trimmer::trimLog),
+            new PeriodicTask("trimming", trimIntervalMs, isLeader, trimmer::trimLog),
             new PeriodicTask(
                 "orphan-collection",
                 ORPHAN_INTERVAL_MS,
