@@ -57,7 +57,10 @@ public final class SystemdUnit {
       case CONTROLLER -> " -XX:TieredStopAtLevel=1";
       // No request waits for a job node. Short pauses would promote its buffers when it is behind.
       case JOB -> " -XX:MaxGCPauseMillis=400";
-      case LOG, INGEST, QUERY -> "";
+      // A restarted node gets its full load at once, and C2 competes with it. Warm code is 4%
+      // slower.
+      case INGEST -> " -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=6";
+      case LOG, QUERY -> "";
     };
   }
 }
