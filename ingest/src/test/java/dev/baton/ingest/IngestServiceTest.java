@@ -148,6 +148,16 @@ class IngestServiceTest {
   }
 
   @Test
+  void letterCaseOfTheDatasetDoesNotChangeTheBatch() {
+    for (String dataset : List.of("api", "Api")) {
+      postJson("/1/events/" + dataset, "{}", "Idempotency-Key", "k");
+      postJson("/1/batch/" + dataset, EVENT, "Idempotency-Key", "k");
+    }
+    assertThat(log.appends).hasSize(4);
+    assertThat(countDistinctBatches()).isEqualTo(2);
+  }
+
+  @Test
   void finalRefusalsAndEmptyRequestsStoreNothing() {
     assertThat(postJson("/1/batch/a", EVENT, "Authorization", "Bearer query1").statusCode())
         .isEqualTo(401);

@@ -3,6 +3,7 @@ package dev.baton.ingest.events;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EventSink;
 import dev.baton.ingest.decode.Slice;
+import java.util.Locale;
 
 /** The two request shapes of the Events API. */
 public sealed interface EventsDecoder extends BodyDecoder {
@@ -10,7 +11,7 @@ public sealed interface EventsDecoder extends BodyDecoder {
   record OfBatch(String dataset) implements EventsDecoder {
     @Override
     public String getIdentity() {
-      return "batch\n" + dataset;
+      return "batch\n" + dataset.toLowerCase(Locale.ROOT);
     }
 
     @Override
@@ -23,7 +24,7 @@ public sealed interface EventsDecoder extends BodyDecoder {
   record OfSingleEvent(String dataset, String time, String sampleRate) implements EventsDecoder {
     @Override
     public String getIdentity() {
-      return String.join("\n", "event", time, sampleRate, dataset);
+      return String.join("\n", "event", time, sampleRate, dataset.toLowerCase(Locale.ROOT));
     }
 
     @Override
