@@ -30,6 +30,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -55,7 +56,11 @@ public final class NodeProcess {
 
   /** Runs the node until the process ends. SIGTERM stops it gracefully. */
   public void runNode() throws IOException, InterruptedException {
-    Path dataDirectory = Files.createDirectories(files.resolveDataDirectory());
+    // It holds customers' events, and the credentials of webhooks and log clusters.
+    Path dataDirectory =
+        Files.createDirectories(
+            files.resolveDataDirectory(),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     try (FileChannel lockFile =
         FileChannel.open(
             dataDirectory.resolve("node.lock"),

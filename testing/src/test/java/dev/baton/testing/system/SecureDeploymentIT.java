@@ -34,6 +34,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,15 @@ class SecureDeploymentIT {
       assertThat(verifier.finishRun(null).violations())
           .allMatch(violation ->
               !ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS && violation.kind().isTimeBound());
+    }
+  }
+
+  @Test
+  void onlyTheOwnerCanReadDataDirectories() throws IOException {
+    for (ClusterFile.Node node : client.file().nodes()) {
+      assertThat(Files.getPosixFilePermissions(Path.of(node.dataDir())))
+          .as(node.name())
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
   }
 
