@@ -1,11 +1,11 @@
 package dev.baton.server.cli;
 
-import dev.baton.common.Endpoint;
-import dev.baton.common.InvalidInputException;
+import dev.baton.client.ClusterFile;
 import dev.baton.server.config.ConfigurationFiles;
 import dev.baton.server.config.NodeFiles;
 import dev.baton.server.config.NodeSpecification;
 import dev.baton.server.config.Topology;
+import dev.baton.server.config.TopologyChange;
 import dev.baton.server.deploy.ClusterDirectory;
 import dev.baton.server.deploy.SystemdUnit;
 import java.io.IOException;
@@ -47,7 +47,13 @@ final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Topology topology = ConfigurationFiles.readYaml(topologyFile, Topology.class);
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
-    requireStablePorts(topology, directory);
+    if (Files.exists(outputDirectory.resolve(ClusterFile.FILE_NAME))) {
+      Path anyConfiguration =
+          directory.getConfigurationFile(
+              ClusterFile.readFrom(outputDirectory).nodes().getFirst().name());
+      new TopologyChange(NodeFiles.load(anyConfiguration).configuration().topology(), topology)
+          .requireCompatible();
+    }
     boolean isLoopbackOnly =
         topology.nodes().stream()
             .allMatch(node -> Set.of("127.0.0.1", "localhost").contains(node.host()));
@@ -68,24 +74,5 @@ final class DeployCommand implements Callable<Integer> {
         "%nCopy each directory in %s to /etc/baton/ on its host, and enable its unit.%nThen run: baton status --dir %s%n",
         outputDirectory.resolve("nodes"), outputDirectory);
     return 0;
-  }
-
-  /**
-   * Default ports depend on the order of a host's nodes, so an edit could move a running node's.
-   */
-  private static void requireStablePorts(Topology topology, ClusterDirectory directory)
-      throws IOException {
-    for (NodeSpecification node : topology.nodes()) {
-      Path file = directory.getConfigurationFile(node.name());
-      Endpoint previous =
-          Files.exists(file)
-              ? NodeFiles.load(file).configuration().findSelf().clientEndpoint()
-              : node.clientEndpoint();
-      if (previous.host().equals(node.host()) && !previous.equals(node.clientEndpoint())) {
-        throw new InvalidInputException(
-            "the port of node %s would change from %d to %d; set \"port: %2$d\" on it"
-                .formatted(node.name(), previous.port(), node.clientEndpoint().port()));
-      }
-    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.InvalidInputException;
@@ -62,6 +63,40 @@ class TopologyTest {
     assertThatThrownBy(() -> parseTopology(text))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 256           | partitions: 128 | partitions cannot change from 256 to 128
+          (.*controller-1.*\\n)(.*\\n) | $2$1            | the list of controllers cannot change
+          (.*green-1.*\\n)(.*\\n)      | $2$1            | servers of log cluster green cannot change
+          name: job-1               | $0, port: 9500  | job-1 would change from 9404 to 9500
+          """)
+  void refusesAnEditThatRunningNodesCannotFollow(
+      String pattern, String replacement, String expected) throws IOException {
+    String text = Files.readString(EXAMPLE).replace("green: bookkeeper", "green: kafka");
+    TopologyChange change =
+        new TopologyChange(
+            parseTopology(text), parseTopology(text.replaceFirst(pattern, replacement)));
+
+    assertThatThrownBy(change::requireCompatible)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void acceptsANewNodeAndANewHostForAController() throws IOException {
+    String text = Files.readString(EXAMPLE);
+    String edited =
+        text.replace("control-a", "control-d")
+            + "  - {name: ingest-4, role: ingest, zone: a, host: ingest-a.example.com}\n";
+
+    assertThatCode(
+            new TopologyChange(parseTopology(text), parseTopology(edited))::requireCompatible)
+        .doesNotThrowAnyException();
   }
 
   private Topology parseTopology(String text) throws IOException {
