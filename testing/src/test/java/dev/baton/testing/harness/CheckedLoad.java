@@ -17,7 +17,6 @@ import dev.baton.verify.api.NodePool;
 import dev.baton.verify.probe.ProbeListener;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -29,7 +28,7 @@ public final class CheckedLoad implements Service {
   private static final double EXPORTED_EVENTS_PER_SECOND = 1000;
 
   private static final int RAMP_SECONDS = 3;
-  private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final long MIN_PROBE_INTERVAL_MS = 100;
 
   private final ProcessCluster cluster;
   private final DeployedWorkload deployed;
@@ -51,10 +50,12 @@ public final class CheckedLoad implements Service {
     try (NodePool queryNodes = new NodePool(client, ClusterFile.QUERY)) {
       deployed = new DeployedWorkload(client, queryNodes, model, _ -> {});
     }
+    // On few cores, the default interval would leave too few probes in flight to check their order.
+    int probesPerSecond = Math.min(500, 25 * Runtime.getRuntime().availableProcessors());
     Duration probeInterval =
-        Collections.max(
-            List.of(
-                MIN_PROBE_INTERVAL, Verifier.chooseProbeInterval(client.file().partitionCount())));
+        Duration.ofMillis(
+            Math.max(
+                MIN_PROBE_INTERVAL_MS, 1000L * client.file().partitionCount() / probesPerSecond));
     verifier =
         Verifier.start(
             client,

@@ -24,26 +24,27 @@ class BacklogIT {
   private static final long SATURATING_EVENTS_PER_SECOND = 300_000;
   private static final Duration WARM_UP_TIME = Duration.ofSeconds(25);
   private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(10);
+  private static final Duration CALIBRATION_STALL_TIME = Duration.ofSeconds(15);
   private static final Duration STALL_TIME = Duration.ofSeconds(30);
   private static final Duration MAX_RECOVERY_TIME = Duration.ofMinutes(2);
 
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
+
+  /** How long the backlog took to be acked, and the rate at which it became queryable. */
+  private record Recovery(Duration ackTime, long eventsPerSecond) {}
 
   @Test
   void acksTheBacklogWithinTwoMinutesAndStaysFresh() throws Exception {
     cluster.startCluster(new LocalOptions().setLogRetentionSeconds(0));
     NodeFaults nodes = cluster.nodes();
     nodes.limitCores(nodes.listAll(), SERVER_CORE_COUNT);
-    CheckedLoad load = cluster.startLoad(Workload.DEMO, measurePeakRate() * 7 / 10);
+    long saturatedRate = measureSaturatedRate();
+    long peakRate = Math.max(saturatedRate, measureDrainRate(saturatedRate * 7 / 10));
+    cluster.logStep("the load is 70% of " + peakRate + " events/s");
+    CheckedLoad load = cluster.startLoad(Workload.DEMO, peakRate * 7 / 10);
     String switchId = cluster.admin().startSlowSwitch("green");
 
-    load.beginOutage();
-    nodes.freezeNodes(nodes.listRole(ClusterFile.INGEST));
-    Deadline.after(STALL_TIME).sleepUntilExpired();
-    nodes.resumeNodes(nodes.listRole(ClusterFile.INGEST));
-    load.endOutage();
-    Duration recoveryTime = load.waitForBacklog();
-    cluster.logStep("the backlog was acked after " + recoveryTime);
+    Duration recoveryTime = stallIngest(load, STALL_TIME).ackTime();
 
     cluster.admin().completeSwitch(switchId);
     load.assertPromises();
@@ -53,8 +54,34 @@ class BacklogIT {
     }
   }
 
+  private Recovery stallIngest(CheckedLoad load, Duration stallTime) throws Exception {
+    NodeFaults nodes = cluster.nodes();
+    load.beginOutage();
+    nodes.freezeNodes(nodes.listRole(ClusterFile.INGEST));
+    Deadline.after(stallTime).sleepUntilExpired();
+    long firstCount = load.getCounts().eventCount();
+    long startNs = System.nanoTime();
+    nodes.resumeNodes(nodes.listRole(ClusterFile.INGEST));
+    load.endOutage();
+    Duration ackTime = load.waitForBacklog();
+    long eventCount = load.getCounts().eventCount() - firstCount;
+    load.waitForAnswers();
+    Recovery recovery =
+        new Recovery(ackTime, (long) (eventCount * 1e9 / (System.nanoTime() - startNs)));
+    cluster.logStep("after a stall of " + stallTime + ": " + recovery);
+    return recovery;
+  }
+
+  /** Refusals cost CPU, so the cluster may drain a backlog faster than it runs when saturated. */
+  private long measureDrainRate(long eventsPerSecond) throws Exception {
+    try (CheckedLoad load = cluster.startLoad(Workload.DEMO, eventsPerSecond)) {
+      load.waitForAnswers();
+      return stallIngest(load, CALIBRATION_STALL_TIME).eventsPerSecond();
+    }
+  }
+
   /** Returns the rate at which the saturated cluster acks events and makes them queryable. */
-  private long measurePeakRate() {
+  private long measureSaturatedRate() {
     try (CheckedLoad overload = cluster.startLoad(Workload.DEMO, SATURATING_EVENTS_PER_SECOND)) {
       Deadline.after(WARM_UP_TIME).sleepUntilExpired();
       long firstCount = overload.getCounts().eventCount();
@@ -67,10 +94,10 @@ class BacklogIT {
       overload.waitForAnswers();
       // The slower stage sets the rate: replicas that catch up apply events faster than any were
       // acked.
-      long peakRate =
+      long rate =
           (long) (eventCount * 1e9 / Math.max(ackDurationNs, System.nanoTime() - answerStartNs));
-      cluster.logStep("the peak rate is " + peakRate + " events/s");
-      return peakRate;
+      cluster.logStep("the saturated rate is " + rate + " events/s");
+      return rate;
     }
   }
 }

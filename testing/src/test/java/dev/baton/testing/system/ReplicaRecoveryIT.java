@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.client.ApiClient;
+import dev.baton.client.ApiException;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
 import dev.baton.server.local.LocalOptions;
@@ -63,7 +64,8 @@ class ReplicaRecoveryIT {
 
     numbered = large;
     killLaggingNodeMidSwitch();
-    cluster.admin().retireLogCluster("blue");
+    wipeNodeWithoutPeerMidSwitch();
+    cluster.admin().retireLogCluster("green");
 
     numbered = small;
     numberedCount = 0;
@@ -93,6 +95,32 @@ class ReplicaRecoveryIT {
 
     assertIdenticalExports();
     assertThat(readMetric(NODE, "baton_store_rebuilds_total")).as("copies from the peer").isZero();
+  }
+
+  /** Mimir 16125: a replica on an empty disk started at the log's end, and answered with a gap. */
+  private void wipeNodeWithoutPeerMidSwitch() throws Exception {
+    String switchId = cluster.admin().startSlowSwitch("blue");
+    load.beginOutage();
+    nodes.killNodes(List.of(NODE, PEER));
+    nodes.wipeDisks(List.of(NODE));
+    nodes.launchNodes(List.of(NODE));
+    cluster.local().waitUntilReady(NODE, Duration.ofSeconds(5));
+    ApiClient query =
+        cluster
+            .client()
+            .connectUrl(cluster.client().file().getNode(NODE).url(), numbered.queryKey());
+    try {
+      assertThat(query.get("/1/datasets").at("/datasets/0/event_count").asInt())
+          .isEqualTo(numberedCount);
+    } catch (ApiException refusal) {
+      cluster.logStep(refusal.getMessage());
+      assertThat(refusal.getStatus()).isEqualTo(503);
+    }
+    nodes.launchNodes(List.of(PEER));
+    assertIdenticalExports();
+    nodes.waitUntilReady(List.of(NODE, PEER));
+    load.endOutage();
+    cluster.admin().completeSwitch(switchId);
   }
 
   private interface DiskFault {
