@@ -49,12 +49,7 @@ public final class TestCluster implements RpcClient {
     @Override
     public <Q, R> void addMethod(
         RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(
-          method.name(),
-          request ->
-              handler
-                  .apply(method.requestCodec().decoder().apply(request))
-                  .thenApply(method.replyCodec().encoder()));
+      handlers.put(method.name(), method.wrapHandler(handler));
     }
   }
 

@@ -16,6 +16,10 @@ class BookKeeperContractTest extends SegmentStoreContract {
   private static SegmentStore writerStore;
   private static SegmentStore otherStore;
 
+  BookKeeperContractTest() {
+    super(writerStore, otherStore, bookies::openStore);
+  }
+
   @BeforeAll
   static void startBookies() {
     bookies = new TestBookies(directory, 3);
@@ -32,20 +36,5 @@ class BookKeeperContractTest extends SegmentStoreContract {
   void confirmsOnlyAfterTwoJournalsAreFsynced() {
     FsyncAssertions.assertTwoFsyncsPrecedeEachAck(
         writerStore.createSegment(TestSegments.createId()).join(), directory, "[\\d-]+\\.journal");
-  }
-
-  @Override
-  protected SegmentStore getWriterStore() {
-    return writerStore;
-  }
-
-  @Override
-  protected SegmentStore getOtherStore() {
-    return otherStore;
-  }
-
-  @Override
-  protected SegmentStore openStore() {
-    return bookies.openStore();
   }
 }

@@ -30,6 +30,10 @@ class KafkaContractTest extends SegmentStoreContract {
   private static SegmentStore writerStore;
   private static SegmentStore otherStore;
 
+  KafkaContractTest() {
+    super(writerStore, otherStore, () -> brokers.openStore("blue", brokers.getAddress(), Map.of()));
+  }
+
   @BeforeAll
   static void startBrokers() {
     brokers = new TestBrokers(directory, new ClusterCredentials("secret", null));
@@ -95,20 +99,5 @@ class KafkaContractTest extends SegmentStoreContract {
         Files.write(file, bytes, StandardOpenOption.WRITE);
       }
     }
-  }
-
-  @Override
-  protected SegmentStore getWriterStore() {
-    return writerStore;
-  }
-
-  @Override
-  protected SegmentStore getOtherStore() {
-    return otherStore;
-  }
-
-  @Override
-  protected SegmentStore openStore() {
-    return brokers.openStore("blue", brokers.getAddress(), Map.of());
   }
 }

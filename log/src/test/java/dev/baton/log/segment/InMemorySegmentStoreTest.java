@@ -3,21 +3,10 @@ package dev.baton.log.segment;
 import java.util.Random;
 
 class InMemorySegmentStoreTest extends SegmentStoreContract {
-  private final Random random = new Random(1);
-  private final SegmentStore store = new InMemorySegmentStore(() -> random.nextInt(3));
+  private static final Random RANDOM = new Random(1);
+  private static final SegmentStore STORE = new InMemorySegmentStore(() -> RANDOM.nextInt(3));
 
-  @Override
-  protected SegmentStore getWriterStore() {
-    return store;
-  }
-
-  @Override
-  protected SegmentStore getOtherStore() {
-    return store;
-  }
-
-  @Override
-  protected SegmentStore openStore() {
-    return new CloseSafeSegmentStore(store);
+  InMemorySegmentStoreTest() {
+    super(STORE, STORE, () -> new CloseSafeSegmentStore(STORE));
   }
 }

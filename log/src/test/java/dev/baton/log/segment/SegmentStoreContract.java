@@ -17,23 +17,32 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** What every {@link SegmentStore} must do. A subclass supplies two clients of one log cluster. */
+/** What every {@link SegmentStore} must do. */
 @Timeout(120)
 public abstract class SegmentStoreContract {
   private final SegmentId id = TestSegments.createId();
 
-  /** Returns the client that creates segments and appends to them. */
-  protected abstract SegmentStore getWriterStore();
+  private final SegmentStore writerStore;
+  private final SegmentStore otherStore;
+  private final Supplier<SegmentStore> openStore;
 
-  /** Returns the client of another process, which reads, fences, trims and deletes. */
-  protected abstract SegmentStore getOtherStore();
-
-  /** Returns a new client, which the test closes. */
-  protected abstract SegmentStore openStore();
+  /**
+   * Takes clients of one log cluster.
+   *
+   * @param writerStore creates segments and appends to them
+   * @param otherStore belongs to another process, which reads, fences, trims and deletes
+   * @param openStore returns a new client, which the test closes
+   */
+  protected SegmentStoreContract(
+      SegmentStore writerStore, SegmentStore otherStore, Supplier<SegmentStore> openStore) {
+    this.writerStore = writerStore;
+    this.otherStore = otherStore;
+    this.openStore = openStore;
+  }
 
   @Test
   final void callsInFlightAtCloseAndLaterCallsFailAsUnavailable() {
-    SegmentStore store = openStore();
+    SegmentStore store = openStore.get();
     SegmentAppender appender = awaitResult(store.createSegment(id));
     long end = TestSegments.getEnd(TestSegments.appendRecords(appender, 1, 10));
     Supplier<List<CompletableFuture<?>>> calls =
@@ -62,7 +71,7 @@ public abstract class SegmentStoreContract {
     List<SegmentRecord> appended = TestSegments.appendRecords(createSegment(), 300, 1_000);
     assertThat(appended).extracting(SegmentRecord::offset).isSorted().doesNotHaveDuplicates();
     assertThat(appended.getFirst().offset()).isNotNegative();
-    TestSegments.assertReadable(getOtherStore(), id, appended);
+    TestSegments.assertReadable(otherStore, id, appended);
   }
 
   @Test
@@ -70,7 +79,7 @@ public abstract class SegmentStoreContract {
     SegmentAppender appender = createSegment();
     List<SegmentRecord> appended = new ArrayList<>(TestSegments.appendRecords(appender, 1, 0));
     appended.addAll(TestSegments.appendRecords(appender, 12, SegmentStore.MAX_RECORD_BYTES));
-    TestSegments.assertReadable(getOtherStore(), id, appended);
+    TestSegments.assertReadable(otherStore, id, appended);
     assertThatThrownBy(() -> appender.appendRecord(new byte[SegmentStore.MAX_RECORD_BYTES + 1]))
         .isInstanceOf(IllegalArgumentException.class);
   }
@@ -78,7 +87,7 @@ public abstract class SegmentStoreContract {
   @Test
   final void readRespectsOffsetsAndMaxBytes() {
     List<SegmentRecord> appended = TestSegments.appendRecords(createSegment(), 20, 10_000);
-    try (SegmentReader reader = getOtherStore().openReader(id)) {
+    try (SegmentReader reader = otherStore.openReader(id)) {
       long end = TestSegments.getEnd(appended);
       assertThat(awaitResult(reader.readRecords(appended.get(4).offset() + 1, end, 1)))
           .extracting(SegmentRecord::offset)
@@ -132,16 +141,15 @@ public abstract class SegmentStoreContract {
         awaitResult(
             Futures.collectAll(
                 List.of(
-                    getOtherStore().fenceSegment(id),
-                    getWriterStore().fenceSegment(id),
-                    getOtherStore().fenceSegment(id))));
+                    otherStore.fenceSegment(id),
+                    writerStore.fenceSegment(id),
+                    otherStore.fenceSegment(id))));
     assertThatThrownBy(() -> awaitResult(writer)).isInstanceOf(UnavailableException.class);
     assertThat(ends).containsOnly(ends.getFirst());
     assertThat(ends.getFirst()).isGreaterThanOrEqualTo(TestSegments.getEnd(confirmed));
-    assertThat(
-            TestSegments.getEnd(TestSegments.readRecords(getOtherStore(), id, 0, ends.getFirst())))
+    assertThat(TestSegments.getEnd(TestSegments.readRecords(otherStore, id, 0, ends.getFirst())))
         .isEqualTo(ends.getFirst());
-    TestSegments.assertReadable(getOtherStore(), id, confirmed);
+    TestSegments.assertReadable(otherStore, id, confirmed);
   }
 
   @Test
@@ -168,19 +176,19 @@ public abstract class SegmentStoreContract {
   @Test
   final void trimDiscardsOnlyRecordsBelowTheOffset() {
     List<SegmentRecord> appended = TestSegments.appendRecords(createSegment(), 400, 100);
-    awaitResult(getOtherStore().trimSegment(id, appended.get(300).offset()));
-    awaitResult(getOtherStore().trimSegment(id, appended.get(200).offset()));
+    awaitResult(otherStore.trimSegment(id, appended.get(300).offset()));
+    awaitResult(otherStore.trimSegment(id, appended.get(200).offset()));
     waitUntilReadIsMismatch(TestSegments.getEnd(appended));
-    TestSegments.assertReadable(getOtherStore(), id, appended.subList(300, 400));
+    TestSegments.assertReadable(otherStore, id, appended.subList(300, 400));
   }
 
   @Test
   final void fenceFindsTheEndOfAFullyTrimmedSegment() {
     long end = TestSegments.getEnd(TestSegments.appendRecords(createSegment(), 256, 100));
-    awaitResult(getOtherStore().trimSegment(id, end));
+    awaitResult(otherStore.trimSegment(id, end));
     waitUntilReadIsMismatch(end);
     assertThat(fenceSegment()).isEqualTo(end);
-    awaitResult(getOtherStore().trimSegment(id, end));
+    awaitResult(otherStore.trimSegment(id, end));
     assertThat(fenceSegment()).isEqualTo(end);
   }
 
@@ -188,11 +196,11 @@ public abstract class SegmentStoreContract {
   final void deleteFencesAndRemovesTheSegment() {
     SegmentAppender appender = createSegment();
     long end = TestSegments.getEnd(TestSegments.appendRecords(appender, 2, 100));
-    assertThat(awaitResult(getOtherStore().listSegments())).contains(id);
-    awaitResult(getOtherStore().deleteSegment(id));
-    awaitResult(getOtherStore().deleteSegment(id));
+    assertThat(awaitResult(otherStore.listSegments())).contains(id);
+    awaitResult(otherStore.deleteSegment(id));
+    awaitResult(otherStore.deleteSegment(id));
     TestSegments.assertAppendFails(appender);
-    assertThat(awaitResult(getOtherStore().listSegments())).doesNotContain(id);
+    assertThat(awaitResult(otherStore.listSegments())).doesNotContain(id);
     waitUntilReadIsMismatch(end);
   }
 
@@ -200,7 +208,7 @@ public abstract class SegmentStoreContract {
   final void aSegmentThatNeverExistedIsAMismatch() {
     assertThatThrownBy(this::fenceSegment).isInstanceOf(LogMismatchException.class);
     assertThatThrownBy(() -> readConfirmedEnd(0)).isInstanceOf(LogMismatchException.class);
-    assertThatThrownBy(() -> TestSegments.readRecords(getOtherStore(), id, 0, 1))
+    assertThatThrownBy(() -> TestSegments.readRecords(otherStore, id, 0, 1))
         .isInstanceOf(LogMismatchException.class);
   }
 
@@ -210,8 +218,8 @@ public abstract class SegmentStoreContract {
     SegmentAppender current = createSegment();
     SegmentId winnerId = new SegmentId(id.partition(), id.epoch() + 1, id.nonce());
     SegmentId loserId = new SegmentId(id.partition(), id.epoch() + 1, id.nonce() + 1);
-    SegmentAppender winner = awaitResult(getOtherStore().createSegment(winnerId));
-    SegmentAppender loser = awaitResult(getWriterStore().createSegment(loserId));
+    SegmentAppender winner = awaitResult(otherStore.createSegment(winnerId));
+    SegmentAppender loser = awaitResult(writerStore.createSegment(loserId));
     List<SegmentRecord> currentRecords = new ArrayList<>();
     List<SegmentRecord> winnerRecords = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
@@ -219,32 +227,32 @@ public abstract class SegmentStoreContract {
       TestSegments.appendRecords(loser, 2, 100);
       currentRecords.addAll(TestSegments.appendRecords(current, 2, 100));
     }
-    awaitResult(getOtherStore().deleteSegment(loserId));
+    awaitResult(otherStore.deleteSegment(loserId));
     assertThat(fenceSegment()).isEqualTo(TestSegments.getEnd(currentRecords));
-    TestSegments.assertReadable(getOtherStore(), id, currentRecords);
-    awaitResult(getOtherStore().trimSegment(id, TestSegments.getEnd(currentRecords)));
-    awaitResult(getOtherStore().deleteSegment(id));
+    TestSegments.assertReadable(otherStore, id, currentRecords);
+    awaitResult(otherStore.trimSegment(id, TestSegments.getEnd(currentRecords)));
+    awaitResult(otherStore.deleteSegment(id));
     winnerRecords.addAll(TestSegments.appendRecords(winner, 2, 100));
-    TestSegments.assertReadable(getWriterStore(), winnerId, winnerRecords);
+    TestSegments.assertReadable(writerStore, winnerId, winnerRecords);
   }
 
   @Test
   final void aHealthyClusterFailsNoCheck() {
-    assertThat(awaitResult(getOtherStore().checkHealth()))
+    assertThat(awaitResult(otherStore.checkHealth()))
         .isNotEmpty()
         .noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED);
   }
 
   private SegmentAppender createSegment() {
-    return awaitResult(getWriterStore().createSegment(id));
+    return awaitResult(writerStore.createSegment(id));
   }
 
   private long fenceSegment() {
-    return awaitResult(getOtherStore().fenceSegment(id));
+    return awaitResult(otherStore.fenceSegment(id));
   }
 
   private long readConfirmedEnd(long knownEnd) {
-    try (SegmentReader reader = getOtherStore().openReader(id)) {
+    try (SegmentReader reader = otherStore.openReader(id)) {
       return awaitResult(reader.readConfirmedEnd(knownEnd));
     }
   }
@@ -254,7 +262,7 @@ public abstract class SegmentStoreContract {
         "a read from offset 0 is a mismatch",
         Duration.ofSeconds(30),
         () -> {
-          try (SegmentReader reader = getOtherStore().openReader(id)) {
+          try (SegmentReader reader = otherStore.openReader(id)) {
             return reader
                 .readRecords(0, end, 1_000)
                 .handle((_, failure) ->

@@ -38,12 +38,7 @@ public final class RpcServer implements RpcRouter, Service {
 
   @Override
   public <Q, R> void addMethod(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    handlers.put(
-        method.name(),
-        request ->
-            handler
-                .apply(method.requestCodec().decoder().apply(request))
-                .thenApply(method.replyCodec().encoder()));
+    handlers.put(method.name(), method.wrapHandler(handler));
   }
 
   @Override
