@@ -3,7 +3,6 @@ package dev.baton.log;
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.ThreadEventLoop;
-import dev.baton.common.UnavailableException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +33,6 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
     final Set<BatchId> batchIds = new HashSet<>();
     final Set<Cursor> cursors = new LinkedHashSet<>();
     Checkpoint end = Checkpoint.START;
-    boolean available = true;
   }
 
   private final EventLoop loop;
@@ -54,10 +52,7 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
   public synchronized CompletableFuture<Position> appendBatch(
       int partition, Batch batch, long timeoutMs) {
     Partition state = getPartition(partition);
-    if (!state.available) {
-      return CompletableFuture.failedFuture(
-          new UnavailableException("partition " + partition + " has no writer"));
-    }
+
     if (state.batchIds.add(batch.id())) {
       Position position = state.end.position();
       Checkpoint after =
@@ -92,11 +87,6 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
         new Checkpoint(new Position(boundary.epoch() + 1, 0), end.sequence(), end.checksum());
     addEntry(getPartition(partition), new Entry(end.position(), null, boundary, after));
     return boundary;
-  }
-
-  /** While {@code partition} is unavailable, its appends fail and its reads do not complete. */
-  public synchronized void setAvailable(int partition, boolean available) {
-    getPartition(partition).available = available;
   }
 
   public synchronized Checkpoint getEnd(int partition) {
@@ -165,7 +155,7 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
       synchronized (InMemoryPartitionedLog.this) {
         CompletableFuture<ReadResult> read = pendingRead;
         boolean isOpen = state.cursors.contains(this);
-        if (read == null || (isOpen && !state.available)) {
+        if (read == null) {
           scheduleRead(IDLE_READ_MS);
           return () -> {};
         }
