@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import javax.net.ssl.SSLEngine;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,9 @@ public final class MutualTls implements SecurityHandlerFactory {
 
   @Override
   public SslHandler newTLSHandler() {
-    return new SslHandler(
-        requireNonNull(context).newEngine(ByteBufAllocator.DEFAULT), /* startTls= */ true) {
+    // Unlike that of newEngine, a handler's engine processes many TLS records in one call.
+    SSLEngine engine = requireNonNull(context).newHandler(ByteBufAllocator.DEFAULT).engine();
+    return new SslHandler(engine, /* startTls= */ true) {
       // Never completes: the bookie would report an error, because the token follows the handshake.
       @Override
       public Future<Channel> handshakeFuture() {
