@@ -45,10 +45,13 @@ public final class Listener implements Service {
         threads
             .createServerBootstrap()
             .option(ChannelOption.SO_REUSEADDR, true)
-            // With Netty's 16, a busy thread would leave a burst of connections queued for seconds.
+            // By default epoll accepts one connection per turn, which on a busy thread takes
+            // seconds for a burst.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_TURN))
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_TURN))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {

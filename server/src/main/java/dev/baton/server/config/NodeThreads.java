@@ -10,9 +10,9 @@ import java.time.Duration;
  */
 public final class NodeThreads {
   /** Network threads decode nothing, and fewer of them share each wake-up among more messages. */
-  private static final int CORES_PER_THREAD = 2;
+  private static final int THREAD_COUNT =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
 
-  private static final int CORES_PER_INGEST_HTTP_THREAD = 4;
   private static final Duration INGEST_HTTP_INTERVAL = Duration.ofMillis(8);
   private static final Duration INGEST_RPC_INTERVAL = Duration.ofMillis(3);
 
@@ -22,18 +22,13 @@ public final class NodeThreads {
   static NetworkThreads createForRpc(Role role) {
     return role == Role.INGEST
         ? NetworkThreads.createBatching("log-writer", 1, INGEST_RPC_INTERVAL)
-        : new NetworkThreads(countThreads(CORES_PER_THREAD));
+        : new NetworkThreads(THREAD_COUNT);
   }
 
   /** An ingest node's clients get threads of their own, so that they never delay a heartbeat. */
   public static NetworkThreads selectForHttp(Role role, NetworkThreads rpcThreads) {
     return role == Role.INGEST
-        ? NetworkThreads.createBatching(
-            "http", countThreads(CORES_PER_INGEST_HTTP_THREAD), INGEST_HTTP_INTERVAL)
+        ? NetworkThreads.createBatching("http", THREAD_COUNT, INGEST_HTTP_INTERVAL)
         : rpcThreads;
-  }
-
-  private static int countThreads(int coresPerThread) {
-    return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), coresPerThread);
   }
 }
