@@ -63,7 +63,7 @@ record BenchmarkQuery(String name, String path, JsonNode specification, String s
                     ALL,
                     spec.apply(
                         "'calculations': [{'op': 'COUNT'}, {'op': 'HEATMAP', 'column': 'duration_ms'}], 'granularity': 60"),
-                    "SELECT count(*) FROM spans GROUP BY floor(log2(duration_ms) * 4), time - time % 60000000000"),
+                    "SELECT count(*) FROM spans GROUP BY floor(log2(duration_ms) * 8), time - time % 60000000000"),
                 new BenchmarkQuery(
                     "One service: count and p99 by route",
                     "/1/query/" + service,
