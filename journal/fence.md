@@ -47,6 +47,10 @@ confirmed, the simulation fails (`experiments/broken-builds`).
   170 fences for 88 takeovers. A longer fixed delay would have slowed the case of two dead nodes.
 - **The controller leaves a partition's standbys alone until one has taken over.** Rebalancing after 4 s could replace them by
   nodes without state, which wait another 2.5 s. We found this by reading, and did not see it in a run.
+- **A takeover survives the removal of old segments.** A new controller leader trims just then, and 7 of 95 takeovers started
+  again, which cost up to 0.6 s. The model's route never had the removed segments.
+- **A node that hears neither the controllers nor the writers of two zones for 2 s suspects itself.** It then takes over only if
+  the log has stopped. One that follows writers of a single zone cannot tell, and may still fence them after a short cut.
 
 ## Overload
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *       successor.
  *   <li>Replay the log into the state, and create a segment on the cluster of the last one fenced.
  *   <li>Record the ends and the new epoch, only if the route is still the one read before the
- *       fence.
+ *       fence, apart from old segments that were removed.
  * </ol>
  */
 public final class Takeover {
@@ -155,14 +155,30 @@ public final class Takeover {
         base,
         List.of(),
         route -> {
-          if (route.equals(base.value())) {
-            return replacement;
+          if (isBaseOrTrimmedBase(route)) {
+            int firstEpoch =
+                route.segments().isEmpty() ? 0 : route.segments().getFirst().id().epoch();
+            return new Route(
+                route.partition(),
+                replacement.nextEpoch(),
+                replacement.segments().stream()
+                    .filter(segment -> segment.id().epoch() >= firstEpoch)
+                    .toList());
           }
           if (route.currentSegment().equals(replacement.currentSegment())) {
             return route;
           }
           throw describeConflict();
         });
+  }
+
+  /** A new controller leader removes old segments just when the takeovers run. */
+  private boolean isBaseOrTrimmedBase(Route route) {
+    List<Segment> segments = base.value().segments();
+    int removedCount = segments.size() - route.segments().size();
+    return route.nextEpoch() == base.value().nextEpoch()
+        && removedCount >= 0
+        && segments.subList(removedCount, segments.size()).equals(route.segments());
   }
 
   private static <T> CompletableFuture<T> logStep(

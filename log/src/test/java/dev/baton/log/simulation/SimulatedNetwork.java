@@ -52,6 +52,14 @@ public final class SimulatedNetwork {
     cutLinks.add(new Link(source, target));
   }
 
+  /**
+   * Delays what {@code source} sends to {@code target} until {@code durationMs} from now, as TCP
+   * does during a short cut.
+   */
+  public void stallLink(String source, String target, long durationMs) {
+    lastArrivalsMs.merge(new Link(source, target), simulation.nowMs() + durationMs, Math::max);
+  }
+
   public void healLinks() {
     cutLinks.clear();
   }

@@ -21,6 +21,7 @@ final class AcquisitionPolicy {
   private static final long DELAY_PER_RANK_MS = 1_500;
   private static final long DELAY_PER_LIVE_RANK_MS = 5_000;
   private static final long USUAL_TAKEOVER_MS = 600;
+  private static final long USUAL_ELECTION_END_MS = 2_000;
   private static final long CREATION_DELAY_PER_RANK_MS = 10_000;
   private static final long REBALANCE_DELAY_MS = 2_000;
   private static final long REBALANCE_DELAY_AFTER_FAILURE_MS = 10_000;
@@ -132,11 +133,15 @@ final class AcquisitionPolicy {
     return isWriterStopping ? MAX_RECEIVE_COUNT : MAX_REBALANCE_COUNT;
   }
 
+  boolean isRouteReadOverdue() {
+    return hasHeardWriter && silenceAtRouteReadMs < 0 && silenceMs >= USUAL_ELECTION_END_MS;
+  }
+
   /**
-   * Records a failed takeover. If this node could not even read the route, it may be the one that
-   * is cut off, so its next successful read discards the silence as evidence.
+   * Records that this node may be the one that is cut off. Unless it has read the route since the
+   * writer fell silent, its next successful read discards the silence as evidence.
    */
-  void recordFailedTakeover() {
+  void suspectIsolation() {
     wasIsolated = silenceAtRouteReadMs < 0 && isWriterSilent();
   }
 

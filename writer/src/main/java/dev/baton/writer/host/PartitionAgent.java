@@ -126,6 +126,14 @@ final class PartitionAgent {
     }
   }
 
+  boolean isRouteReadOverdue() {
+    return policy.isRouteReadOverdue();
+  }
+
+  void suspectIsolation() {
+    policy.suspectIsolation();
+  }
+
   Optional<String> findLateStandby() {
     return policy.findLateStandby();
   }
@@ -239,7 +247,7 @@ final class PartitionAgent {
     }
     phase = new Standby();
     if (action == AcquisitionPolicy.Action.TAKE_OVER) {
-      policy.recordFailedTakeover();
+      policy.suspectIsolation();
     }
     long backoffMs = Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS);
     nextAttemptMs =

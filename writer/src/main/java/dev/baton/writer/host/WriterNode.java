@@ -101,6 +101,7 @@ public final class WriterNode {
       acquirePartitions();
     }
     if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
+      detectIsolation();
       sendHeartbeats();
       publishStatus();
     }
@@ -116,6 +117,19 @@ public final class WriterNode {
         agent.maybeAcquirePartition(receiveCount);
         receiveCount += agent.isReceiving() ? 1 : 0;
       }
+    }
+  }
+
+  /** A node that hears neither the controllers nor the writers of two zones is probably cut off. */
+  private void detectIsolation() {
+    List<PartitionAgent> overdue =
+        agents.stream().filter(PartitionAgent::isRouteReadOverdue).toList();
+    if (overdue.stream()
+            .map(agent -> host.getZone(agent.getOwnership().writer()))
+            .distinct()
+            .count()
+        > 1) {
+      overdue.forEach(PartitionAgent::suspectIsolation);
     }
   }
 

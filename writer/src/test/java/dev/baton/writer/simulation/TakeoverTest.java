@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.Checkpoint;
 import dev.baton.log.PartitionCursor;
+import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
@@ -128,6 +131,52 @@ class TakeoverTest {
       scenario.network.cutLink("ingest-1", "ingest-0");
       scenario.simulation.advanceTime(15_000);
       assertThat(scenario.getEpoch()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void nodeThatReturnsFromAShortCutFencesNobody() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 2, SimulatedCluster.SMALL_LIMITS);
+          simulation.advanceTime(2_000);
+
+          cluster.network().stallLink("ingest-2", SimulatedMetadata.HOST, 3_000);
+          cluster.network().stallLink("ingest-2", "ingest-0", 4_500);
+          cluster.network().stallLink("ingest-2", "ingest-1", 6_000);
+          simulation.advanceTime(15_000);
+
+          assertThat(cluster.getTable(Tables.ROUTES).listValues())
+              .map(route -> route.currentSegment().id().epoch())
+              .containsExactly(1, 1);
+        });
+  }
+
+  @Test
+  void removalOfAnOldSegmentDoesNotRestartATakeover() {
+    Scenario.runScript(scenario -> {
+      scenario.moveTo("green");
+      scenario.waitUntil(() ->
+          scenario.getWriterStatus().recoveryStart().epoch() == 2
+              && scenario.workload.consumers().stream()
+                  .allMatch(consumer -> consumer.committedCheckpoint().position().epoch() == 2));
+      SegmentStore green = scenario.cluster.getLogCluster("green").store();
+      scenario.getProcess("ingest-0").crash();
+      for (int elapsedMs = 0;
+          elapsedMs < 5_000 && green.listSegments().join().size() == 1;
+          elapsedMs++) {
+        scenario.simulation.advanceTime(1);
+      }
+      assertThat(scenario.getEpoch()).isEqualTo(2);
+
+      scenario.cluster.trimPartition(Scenario.PARTITION, new Position(2, 0));
+      scenario.waitUntil(() -> scenario.getEpoch() == 3);
+
+      assertThat(scenario.getRoute().segments())
+          .map(Segment::id)
+          .hasSameElementsAs(green.listSegments().join());
     });
   }
 
