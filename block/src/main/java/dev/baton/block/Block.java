@@ -32,7 +32,7 @@ public final class Block {
   private final int[] entryOffsets;
   private final int[] nameOffsets;
   private final int[] nameTags;
-  private volatile byte @Nullable [] sharedText;
+  private volatile @Nullable ByteReader sharedText;
 
   /** {@code prefix} has the first bytes of the block, at least its header. */
   private Block(ByteSource source, int length, byte[] prefix) {
@@ -152,12 +152,12 @@ public final class Block {
 
   /** Returns a cursor at {@code offset} of the shared text, which the first call loads. */
   ByteReader readSharedText(int offset) {
-    byte[] text = sharedText;
+    ByteReader text = sharedText;
     if (text == null) {
-      text = textPart.loadBytes(this).array();
+      text = textPart.loadBytes(this);
       sharedText = text;
     }
-    return new ByteReader(text, offset);
+    return new ByteReader(text.array(), text.offset() + offset);
   }
 
   /** Returns a cursor at the verified, stored bytes of {@code chunk}, which padding follows. */

@@ -1,6 +1,7 @@
 package dev.baton.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -58,8 +59,16 @@ final class TestBlocks {
     return Block.open(block).findColumns(name.getBytes(UTF_8)).getFirst();
   }
 
+  /** Also checks that the block has the same rows in memory and behind a {@link ByteSource}. */
   static List<String> exportRows(byte[] encoded) {
-    Block block = Block.open(encoded);
+    List<String> rows = exportRows(Block.open(encoded));
+    ByteSource file =
+        (offset, target, length) -> System.arraycopy(encoded, offset, target, 0, length);
+    assertThat(exportRows(Block.open(file, encoded.length))).isEqualTo(rows);
+    return rows;
+  }
+
+  private static List<String> exportRows(Block block) {
     EventJsonWriter writer = new EventJsonWriter(block);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
