@@ -54,8 +54,8 @@ symptoms (`NodeHealthTest`), and answers may be 8 s stale instead of 10 s.
 ## Nodes that returned from a cut fenced healthy writers (run 9)
 
 They reached ZooKeeper before their heartbeats recovered, and took 43 partitions on the evidence of
-their own isolation. A failed route read now voids the silence. A cut too short to fail that read can
-still cause such takeovers. They cost time only.
+their own isolation. A failed route read now voids the silence. [fence.md](fence.md) has the rule for
+a cut that is too short to fail that read.
 
 ## A failed TLS upgrade deadlocked BookKeeper's client (run 14)
 
@@ -65,10 +65,31 @@ for a channel to close while it held the connection's lock, and that channel's t
 lock. Our connections now disconnect without waiting (`ChannelClientsTest`). BookKeeper has no hook
 for that in its main client, so one field is set by reflection.
 
-## Open: 200 ingest processes on 48 cores miss the 5 s bound (run 12)
+## 200 ingest processes on 48 cores stalled for 10 s after a zone froze (run 12)
 
-After a zone froze, all survivors had a controller again at 3.1 s, but their takeovers were spread evenly from
-3.4 to 10 s. We did not record CPU use, and have not established the cause. There are two suspects. Failure detection
-slows down up to twelvefold when heartbeats are slow, as is likely with 0.24 cores per process.
-And the controller changed all placements at 3.5 and 5.3 s, which can replace a standby that is about
-to take over. The next experiment is the same run with a core per process.
+The cause was CPU: the failover made every process do cold, redundant work at once. With 120 cores
+(run 17) the stall was still 4.3 s, and most ingest machines were 80 to 97% busy for 3 s.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| Every node opened a new ZooKeeper session and reread its tables | The last node connected 0.7 s after the quorum, and fences then took 0.9 s | The controllers serve metadata ([metadata.md](metadata.md)) |
+| Every node asked the standbys of all its stalled partitions, every 150 ms | From the code; not measured by itself | About six nodes per round |
+| A standby's first read connected to a bookie, and built a TLS context from the PEM files for each connection. The hedge then did so twice more. | Reading one record took 1.35 s at the median; 154 ms of CPU per process (run 20) | One context, and connections that stay open; 0.12 s |
+| Slow takeovers outlasted the second standby's delay | 170 fences for 88 takeovers (run 20) | It waits for a first standby that answers; 86 for 86 |
+| Trimming changed routes during takeovers | The two slowest of run 22 had started again | A takeover ignores that change |
+
+On 45 cores the stalls were 6.0 and 4.9 s with the first two fixes, and 2.4 and 3.1 s with the first four.
+
+Both of our earlier suspects were wrong, at least in these runs. Detection was not slowed: the median standby
+began within 1.0 s even on 45 cores. And the first placement change after a fault moves only jobs.
+
+## Some nodes found the new quorum 1.4 s late (run 19)
+
+This bug came with the gateway. Four clients all connected at 2.7 s, and the others at 1.3 s. From ZooKeeper's source, their
+probes had been queued on a session that had just ended, and its client fails such calls only after its reconnection sleeps. The
+session now fails them itself (`ZooKeeperSessionTest`).
+
+## Followers elected a leader that could not hear them (the independent check)
+
+With traffic into the leader's zone cut, its votes still arrived and won. The followers lost 1.5 s in trying to connect, and acks
+stalled for 3.9 s. A follower now ignores the votes of the leader that it has lost, for 700 ms.

@@ -27,7 +27,7 @@ machine that checked the unit. No unit was run by systemd.
 
 Every run had 256 partitions, TLS, 20 s of log retention, new seeds, and `baton load` (100 skewed
 environments). Switches ran back and forth in waves of 4, about 40 s each. `baton verify` sent a batch
-to each partition every 400 ms (1 s with 200 ingest processes), so a stall may be that much longer than
+to each partition every 400 ms (1 s in runs 3, 8 and 12), so a stall may be that much longer than
 reported. It reports none under 500 ms. Identity and order are checked for the probes' events; the
 load's events are covered only by the audit's checksums and the consumer's dense sequences.
 
@@ -40,9 +40,12 @@ more machine of 8 cores for the clients.
 | B | 4 of 4 cores: one for all other roles, three for a third of the 200 ingest processes |
 | B2 | 4 of 4 cores and 3 of 2: controller; log, query and job; 16 cores for a third of the 200 |
 | C | 4 of 4 cores, with the nodes of A |
+| W | 1 of 4 cores: controller and job. 6 of 8 cores: blue, green and query; five for a third of the 200 ingest processes, each sized for 2 cores |
+| W45 | As W, with the ingest processes on C1 and confined to 3 cores of each machine |
+| N | The machines of W with the nodes of A, each confined to 2 cores |
 | S | 4 of 2 cores: controller and job, blue and green, ingest, query |
 
-## Runs before the last fixes
+## First runs
 
 No run lost, duplicated or reordered an event, or gave a wrong answer. "Zone" is the one with the
 ZooKeeper leader unless stated. Figures are the longest ack stall of each fault, in seconds.
@@ -75,7 +78,7 @@ In runs 9 and 10, one machine stayed unreachable from one zone for minutes after
 run 10 that affected both of its processes, so the test network is the likely cause, and the next
 faults were double faults. Later runs also record which machines can open TCP connections to each other.
 
-## The final check: cd1d6c6
+## The check of cd1d6c6
 
 Two histories of 9 minutes ran at 12,000 events/s, each with 888,000 probe events and 99,000 answers.
 
@@ -95,6 +98,24 @@ and every sampled ack was queryable within 6.5 s. Five of the 22 faults of the l
 
 A few samples of job lag lasted as long as each freeze. A frozen query node alone causes that, and a
 frozen job node does not, so the probe probably waits for the frozen node's answer.
+
+## Finding the stall with 200 ingest processes
+
+These runs were made by the author of the fixes; [final-check.md](final-check.md) has the independent check. All but run 21 had
+debug logging, and the profiler was attached to six processes during the first fault of runs 17, 18, 20 and 22.
+
+| Run | Commit, layout, events/s | Faults and stalls | Verdict |
+| --- | --- | --- | --- |
+| 17 | 465dddc, W, 10,000 | Zone frozen: 4.3, 3.4 | Pass |
+| 18 | ae3e13f with the gateway and bounded lookups, W, 10,000 | Zone frozen: 3.3, 2.5 | Pass |
+| 19 | The same, N, 12,000 | Zone frozen: 2.1, 3.1, 1.6. Killed: 1.5 | Pass |
+| 20 | 3ac1ae7, W45, 5,000 | Start of the probes: 0.6. Zone frozen: 6.0, 4.9 | **Promise 4** |
+| 21 | d757921, W, 10,000 | Start: 0.7. Writer frozen for 15 s: 1.2. Writer frozen for 176 s: 1.0. Restarts of all log servers, and both writers' return: under 0.5 | Pass |
+| 22 | b4f7246, W45, 5,000 | Start: 1.0. Zone frozen: 2.4, 3.1 | **Failed**; see below |
+
+Run 22 kept the time bounds, but `baton verify` reported a failure, and we released the machines before reading its violations.
+That commit had a known bug that corrupted strings in replicas, and was the first whose probes carried strings. We assume that
+was the cause, but cannot show it. The layout was run again on the final code.
 
 ## Not run
 
