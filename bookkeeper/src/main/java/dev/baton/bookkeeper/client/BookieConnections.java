@@ -56,10 +56,12 @@ public final class BookieConnections implements Service {
    */
   private static final int MAX_TAIL_READ_COUNT = 32;
 
+  private static final int CORES_PER_THREAD = 8;
+
   private final BookieDirectory directory;
   private final BookKeeper client;
   private final BatchReadClient batchReads;
-  private final EventLoopGroup thread;
+  private final EventLoopGroup threads;
 
   /** Blocks until the list of bookies has loaded. */
   public BookieConnections(String logCluster, ClusterAccess cluster) {
@@ -71,21 +73,20 @@ public final class BookieConnections implements Service {
         directory);
     PeerSecurity.configureClient(configuration, cluster.credentials());
 
-    thread =
+    threads =
         EventLoopUtil.getClientEventLoopGroup(
             configuration, new DefaultThreadFactory("bookkeeper", true));
     try {
       client =
           BookKeeper.forConfig(configuration)
-              .eventLoopGroup(thread)
+              .eventLoopGroup(threads)
               .allocator(ByteBufAllocator.DEFAULT)
               .build();
-      new ChannelClients(
-              configuration, thread, ClientThread.createWorkerPool(thread.next()), client)
+      new ChannelClients(configuration, threads, ClientThread.createWorkerPool(threads), client)
           .replaceStockClients();
       batchReads =
           new BatchReadClient(
-              new ClientConfiguration(configuration).setReadEntryTimeout(8), thread, client);
+              new ClientConfiguration(configuration).setReadEntryTimeout(8), threads, client);
     } catch (IOException | InterruptedException | BKException e) {
       throw new UnavailableException("cannot create a client of log cluster " + logCluster, e);
     }
@@ -159,7 +160,7 @@ public final class BookieConnections implements Service {
     } catch (InterruptedException | BKException e) {
       throw new UnavailableException("cannot close the BookKeeper client", e);
     } finally {
-      thread.shutdownGracefully();
+      threads.shutdownGracefully();
     }
   }
 
@@ -171,9 +172,9 @@ public final class BookieConnections implements Service {
     batchReads.connectTo(bookie);
   }
 
-  /** Returns the one thread that runs the connections and the ledgers' callbacks. */
+  /** Returns one of the threads that run the connections and the ledgers' callbacks. */
   EventLoop getLoop() {
-    return new NetworkEventLoop(thread.next());
+    return new NetworkEventLoop(threads.next());
   }
 
   BookKeeper getClient() {
@@ -256,7 +257,10 @@ public final class BookieConnections implements Service {
 
     ClientConfiguration configuration = new ClientConfiguration();
     configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    configuration.setUseV2WireProtocol(true).setNumIOThreads(1).setNumWorkerThreads(1);
+    configuration
+        .setUseV2WireProtocol(true)
+        .setNumIOThreads(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD))
+        .setNumWorkerThreads(1);
     // One failed bookie changes nothing: the other two confirm, and it repairs itself later.
     configuration.setEnsemblePlacementPolicy(ZonePlacement.class).setDelayEnsembleChange(true);
     // Recovery moves on quickly from a frozen bookie. enableParallelRecoveryRead has no effect, and

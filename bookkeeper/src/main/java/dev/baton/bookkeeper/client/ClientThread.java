@@ -1,6 +1,8 @@
 package dev.baton.bookkeeper.client;
 
+import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.ExecutorService;
@@ -12,8 +14,9 @@ import org.apache.bookkeeper.common.util.ThreadBoundExecutor;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 
 /**
- * Presents a client's network thread as BookKeeper's worker thread, so that neither an append nor
- * its replies pass between threads. The network thread's owner stops it.
+ * Presents a client's network thread as a worker thread of BookKeeper. In a client with one such
+ * thread, neither an append nor its replies pass between threads. The network thread's owner stops
+ * it.
  */
 final class ClientThread extends AbstractExecutorService implements ThreadBoundExecutor {
   private final EventLoop loop;
@@ -22,10 +25,10 @@ final class ClientThread extends AbstractExecutorService implements ThreadBoundE
     this.loop = loop;
   }
 
-  static OrderedExecutor createWorkerPool(EventLoop loop) {
+  static OrderedExecutor createWorkerPool(EventLoopGroup threads) {
     return new OrderedExecutor(
         "bookkeeper",
-        1,
+        Iterables.size(threads),
         Executors.defaultThreadFactory(),
         NullStatsLogger.INSTANCE,
         false,
@@ -36,7 +39,7 @@ final class ClientThread extends AbstractExecutorService implements ThreadBoundE
         false) {
       @Override
       protected ExecutorService createSingleThreadExecutor(ThreadFactory factory) {
-        return new ClientThread(loop);
+        return new ClientThread(threads.next());
       }
     };
   }

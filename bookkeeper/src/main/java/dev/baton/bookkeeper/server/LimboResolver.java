@@ -4,7 +4,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.Futures;
-import dev.baton.common.ThreadEventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,6 @@ final class LimboResolver {
   private final LedgerGuard guard;
   private final DiskTrust disk;
   private final BookieConnections peers;
-  private final long startMs = ThreadEventLoop.readMonotonicMs();
 
   LimboResolver(String self, LedgerGuard guard, DiskTrust disk, BookieConnections peers) {
     this.self = self;
@@ -37,10 +36,11 @@ final class LimboResolver {
             .filter(limbo -> !limbo.isBounded())
             .map(LedgerGuard.Limbo::ledger)
             .toList();
-    // An append that the lost disk acknowledged can reach a peer, and be confirmed, until its
+    // An append that the previous process acknowledged can reach a peer, and be confirmed, until
+    // its
     // timeout.
     boolean appendsMayBeInFlight =
-        ThreadEventLoop.readMonotonicMs() - startMs <= BookieConnections.APPEND_TIMEOUT_MS;
+        ManagementFactory.getRuntimeMXBean().getUptime() <= BookieConnections.APPEND_TIMEOUT_MS;
     if (unbounded.isEmpty() || (!disk.isComplete() && appendsMayBeInFlight)) {
       return;
     }

@@ -32,8 +32,7 @@ class ChannelClientsTest {
     ClientConfiguration configuration = createConfiguration();
     Semaphore blocker = new Semaphore(0);
     try (BookKeeper client = BookKeeper.forConfig(configuration).eventLoopGroup(threads).build()) {
-      new ChannelClients(
-              configuration, threads, ClientThread.createWorkerPool(threads.next()), client)
+      new ChannelClients(configuration, threads, ClientThread.createWorkerPool(threads), client)
           .replaceStockClients();
       PerChannelBookieClient connection =
           ((BookieClientImpl) client.getClientCtx().getBookieClient())

@@ -11,6 +11,8 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +53,22 @@ class BookieDiskTest extends BookieFaultFixture {
         () -> measureJournalFiles() < 64 << 20);
     TestSegments.assertReadable(otherStore, idleId, idleRecords);
     TestSegments.assertReadable(otherStore, id, appendRecords(3));
+  }
+
+  @Test
+  void bookieRestartsAfterAFailedWriteAndCopiesWhatItLost() throws IOException {
+    // The journal cannot create a file that exists.
+    Files.createFile(bookies.getDisk(0).resolve("bookie/journal/0-0.journal"));
+    List<SegmentRecord> appended = appendRecords(10);
+    awaitResult(appender.closeSegment());
+
+    Conditions.waitUntil(
+        "bookie 0 writes again", TestBookies.TIMEOUT, () -> measureJournalFiles() > 0);
+    bookies.waitUntilReady(0);
+    bookies.stopBookie(1);
+    bookies.stopBookie(2);
+
+    TestSegments.assertReadable(otherStore, id, appended);
   }
 
   private HealthCheck checkFreeSpace() {

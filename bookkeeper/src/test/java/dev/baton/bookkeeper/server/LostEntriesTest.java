@@ -93,6 +93,18 @@ class LostEntriesTest extends BookieFaultFixture {
   }
 
   @Test
+  void survivingWriterEndsItsSegmentWhileACrashedBookieWaitsForAPeer() throws IOException {
+    List<SegmentRecord> appended = appendRecords(5);
+    bookies.crashBookie(0);
+    bookies.crashBookie(1);
+    TestSegments.assertAppendFails(appender);
+    bookies.startBookie(1);
+
+    assertThat(fenceWithRetries()).isEqualTo(5);
+    TestSegments.assertReadable(otherStore, id, appended);
+  }
+
+  @Test
   void twoRestartedBookiesWithTheirDisksAreAQuorum() {
     appendRecords(5);
     IntStream.range(0, 3).parallel().forEach(bookies::stopBookie);

@@ -131,7 +131,7 @@ public final class PartitionWriter {
     }
     CompletableFuture<Position> ack = acks.addBatch(batch);
     assembler.addBatch(batch);
-    context.pacer().recordArrival();
+    context.pacer().recordArrival(ack);
     scheduleAppend();
     return ack;
   }

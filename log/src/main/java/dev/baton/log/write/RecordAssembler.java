@@ -20,7 +20,7 @@ import java.util.Queue;
  * ahead of the confirmed state by the records in flight. Confined to the writer's loop.
  */
 final class RecordAssembler {
-  private static final long MIN_GROUP_INTERVAL_MS = 20;
+
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
 
   /** A longer gap between appends is an outage, which must not use up the deduplication window. */
@@ -37,7 +37,6 @@ final class RecordAssembler {
   private long batchCount;
   private long logTimeMs;
   private long lastRecordMs;
-  private long nextGroupMs;
 
   RecordAssembler(WriterContext context, PartitionState state) {
     loop = context.loop();
@@ -55,8 +54,7 @@ final class RecordAssembler {
    */
   void beginSegment() {
     fragmentOffset = 0;
-    nextGroupMs = loop.monotonicMs();
-    snapshots.beginSnapshot(nextGroupMs);
+    snapshots.beginSnapshot(loop.monotonicMs());
   }
 
   void addBatch(Batch batch) {
@@ -71,16 +69,14 @@ final class RecordAssembler {
       long heartbeatMs = (lastRecordMs / HEARTBEAT_INTERVAL_MS + 1) * HEARTBEAT_INTERVAL_MS;
       return Math.min(heartbeatMs, snapshots.nextSliceMs());
     }
-    return queuedBytes >= maxGroupBytes ? lastRecordMs : nextGroupMs;
+    return lastRecordMs;
   }
 
   LogRecord.Stamped takeRecord() {
     Batch first = queue.peek();
-    if (first == null) {
-      return takeGroup();
-    }
-    nextGroupMs = loop.monotonicMs() + MIN_GROUP_INTERVAL_MS;
-    return BinaryFields.measureBatch(first) > maxGroupBytes ? takeFragment(first) : takeGroup();
+    return first != null && BinaryFields.measureBatch(first) > maxGroupBytes
+        ? takeFragment(first)
+        : takeGroup();
   }
 
   LogRecord.Marker createMarker(Segment successor) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.common.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AppendPacerTest {
@@ -15,10 +16,14 @@ class AppendPacerTest {
   private final Runnable task = this::recordBurst;
 
   @Test
-  void appendsALoneBatchAtOnce() {
-    submitBatches(2, 100);
+  void neverDelaysAClientThatAwaitsEachAck() {
+    for (int index = 0; index < 3; index++) {
+      CompletableFuture<Void> ack = submitBatch();
+      loop.advanceTime(2);
+      ack.complete(null);
+    }
 
-    assertThat(burstTimesMs).containsExactly(0L, 100L);
+    assertThat(burstTimesMs).containsExactly(0L, 2L, 4L);
   }
 
   @Test
@@ -40,10 +45,16 @@ class AppendPacerTest {
     burstTimesMs.add(loop.monotonicMs() - startMs);
   }
 
+  private CompletableFuture<Void> submitBatch() {
+    CompletableFuture<Void> ack = new CompletableFuture<>();
+    pacer.recordArrival(ack);
+    pacer.runInNextBurst(task);
+    return ack;
+  }
+
   private void submitBatches(int count, long intervalMs) {
     for (int index = 0; index < count; index++) {
-      pacer.recordArrival();
-      pacer.runInNextBurst(task);
+      submitBatch();
       loop.advanceTime(intervalMs);
     }
   }
