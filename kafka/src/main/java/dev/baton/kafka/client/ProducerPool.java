@@ -21,7 +21,7 @@ import org.apache.kafka.common.KafkaException;
  */
 final class ProducerPool implements Service {
   private static final int PRODUCER_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+      Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 2, 8);
 
   private record Member(Producer<byte[], byte[]> producer, AtomicBoolean hasSucceeded) {}
 

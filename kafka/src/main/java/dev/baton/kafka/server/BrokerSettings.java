@@ -111,7 +111,7 @@ final class BrokerSettings {
             "num.io.threads",
             Math.clamp(4L * coreCount, 8, 16),
             "num.replica.fetchers",
-            coreCount <= 2 ? 1 : Math.min(2 * coreCount, 8),
+            coreCount <= 2 ? 1 : Math.min(coreCount, 8),
             "num.network.threads",
             2,
             "background.threads",
