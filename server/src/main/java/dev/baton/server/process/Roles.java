@@ -6,7 +6,6 @@ import dev.baton.common.Service;
 import dev.baton.control.ControlService;
 import dev.baton.control.ControlSettings;
 import dev.baton.ingest.IngestService;
-import dev.baton.ingest.warmup.EncoderWarmUp;
 import dev.baton.jobs.JobService;
 import dev.baton.jobs.JobSettings;
 import dev.baton.jobs.RuleApi;
@@ -71,14 +70,7 @@ final class Roles {
             yield () -> startController(metadataServer);
           }
           case LOG -> this::startLogServer;
-          case INGEST -> {
-            CompletableFuture<Void> warmUp =
-                CompletableFuture.runAsync(EncoderWarmUp::encodeSamples);
-            node.health()
-                .addReadinessCheck(
-                    () -> warmUp.isDone() ? List.of() : List.of("the decoders are warming up"));
-            yield this::startIngestNode;
-          }
+          case INGEST -> this::startIngestNode;
           case QUERY -> this::startQueryNode;
           case JOB -> this::startJobNode;
         };
