@@ -10,12 +10,13 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.protocol.MetadataRequest;
 import dev.baton.transport.rpc.RpcClient;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The client of the controllers' metadata. It connects in the background. */
 public final class RemoteMetadataStore implements MetadataStore, Service {
@@ -36,16 +37,17 @@ public final class RemoteMetadataStore implements MetadataStore, Service {
   @Override
   public <T> CompletableFuture<List<Optional<Versioned<T>>>> readEntries(
       Table<T> table, List<String> keys) {
-    MetadataRequest request =
-        new MetadataRequest.Read(keys.stream().map(key -> Page.getPath(table, key)).toList(), true);
+    List<String> paths = keys.stream().map(key -> Page.getPath(table, key)).distinct().toList();
     return client
-        .runOperation(channel -> channel.readPages(request))
-        .thenApply(pages ->
-            IntStream.range(0, keys.size())
-                .mapToObj(index ->
-                    Optional.ofNullable(pages.get(index).entries().get(keys.get(index)))
-                        .map(entry -> Page.parseEntry(table, entry)))
-                .toList());
+        .runOperation(channel -> channel.readPages(new MetadataRequest.Read(paths, true)))
+        .thenApply(pages -> {
+          Map<String, Versioned<byte[]>> entries = new HashMap<>();
+          pages.forEach(page -> entries.putAll(page.entries()));
+          return keys.stream()
+              .map(key ->
+                  Optional.ofNullable(entries.get(key)).map(entry -> Page.parseEntry(table, entry)))
+              .toList();
+        });
   }
 
   @Override

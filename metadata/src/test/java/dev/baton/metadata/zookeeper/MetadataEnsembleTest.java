@@ -90,6 +90,9 @@ class MetadataEnsembleTest {
         .join();
 
     assertThat(store.watchTable(BUCKETED).join().listValues()).hasSize(40);
+    assertThat(store.readEntries(BUCKETED, List.of("key4", "absent", "key0", "key1")).join())
+        .map(entry -> entry.map(Versioned::value).orElse(-1))
+        .containsExactly(4, -1, 0, 1);
   }
 
   @Test
