@@ -28,10 +28,12 @@ Both were known limits, and `LostEntriesTest` now covers them.
 | Fault | Cause | Fix in `DiskTrust` |
 | --- | --- | --- |
 | Two disks lost at once | A stale bookie took its peers' word if one of them had kept its disk, although that one may have lagged. The repair also skipped an entry that no bookie had, when the second disk was lost during the first one's repair. | A stale bookie concludes nothing while a peer is stale. The health check fails, and only an operator's `accept-data-loss` file ends the wait. |
-| A rollback of under a second, with the other copy down | The disk counter lags the appends, and a disk that it found current did not wait for a missing peer. | Only a clean stop, which advances the counter after the last ack, proves a disk complete. After a crash both peers must answer. |
+| A rollback of under a second, with the other copy down | The disk counter lags the appends, and a disk that it found current did not wait for a missing peer. | A sentinel file's inode number and change time expose every restored copy of the files, however recent. On such a disk both peers must answer. |
 
-The price is availability under two faults: with one zone down, a segment whose writer died and whose second bookie crashed waits for the
-zone. A writer that survives closes its own segment, and needs no bookie for that.
+Our first fix of the rollback trusted a disk only after a clean stop, and needed both peers after any crash. That has no gap. But after a power loss
+everywhere with one zone staying down, two intact disks were no quorum, and every open segment waited for the third. That fault is far more likely
+than the one it prevented, so we replaced the rule with the sentinel.
 
-One case cannot be fixed: an undetected rollback of one disk, and the loss of the only other copy. Every surviving byte is then what a plain
-crash of the first bookie would have left. Refusing to go on would need an operator after each power loss that destroys one disk.
+What remains is a rollback of under a second below the file system, while the only other copy is down or lost. Every reachable byte is then what a
+plain crash would have left, so any rule that resumes after a plain crash resumes here too. A counter that advanced before each ack would close
+the gap, but would put the controllers on the path of every append.

@@ -25,7 +25,7 @@ final class BookieSettings {
     // Adds and high-priority reads, those at the tail, only copy memory. They run on the network
     // thread.
     configuration
-        .setServerNumIOThreads(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4))
+        .setServerNumIOThreads(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))
         .setNumAddWorkerThreads(0)
         .setNumHighPriorityWorkerThreads(0)
         .setNumReadWorkerThreads(DISK_READ_THREAD_COUNT);

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedBookie implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBookie.class);
 
-  private static final long STOP_TIMEOUT_MS = 2_000;
+  private static final long STOP_TIMEOUT_MS = 500;
 
   private interface Task {
     void run() throws IOException;
@@ -89,6 +89,9 @@ final class EmbeddedBookie implements Service {
       server =
           new BookieServer(
               configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);
+      if (guard.listLimbo().isEmpty()) {
+        disk.markRestored();
+      }
       server.start();
 
     } catch (CorruptDataException e) {
@@ -131,7 +134,7 @@ final class EmbeddedBookie implements Service {
 
   /** Returns whether it has made up for its downtime, so that the next bookie may be restarted. */
   boolean hasCaughtUp() {
-    return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && !disk.isStale();
+    return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && disk.isIntact();
   }
 
   @Override
@@ -144,17 +147,11 @@ final class EmbeddedBookie implements Service {
     storage.close();
 
     peers.close();
-    runTask("clean stop", this::recordStop);
-  }
-
-  private void recordStop() throws IOException {
     // A copy of the disk from before the last append is stale from now on.
-    CompletableFuture.runAsync(disk::advanceCount, Thread::startVirtualThread)
-        .orTimeout(STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+    CompletableFuture.runAsync(
+            () -> runTask("disk counter", disk::advanceCount), Thread::startVirtualThread)
+        .completeOnTimeout(null, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .join();
-    if (!storage.hasFailed() && (disk.isComplete() || guard.listLimbo().isEmpty())) {
-      disk.recordCleanStop();
-    }
   }
 
   /**

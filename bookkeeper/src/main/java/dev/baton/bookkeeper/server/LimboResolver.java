@@ -41,7 +41,7 @@ final class LimboResolver {
     // timeout.
     boolean appendsMayBeInFlight =
         ManagementFactory.getRuntimeMXBean().getUptime() <= BookieConnections.APPEND_TIMEOUT_MS;
-    if (unbounded.isEmpty() || (!disk.isComplete() && appendsMayBeInFlight)) {
+    if (unbounded.isEmpty() || (!disk.isIntact() && appendsMayBeInFlight)) {
       return;
     }
     Map<String, BookieStatus> statuses = Futures.awaitResult(peers.readStatuses());

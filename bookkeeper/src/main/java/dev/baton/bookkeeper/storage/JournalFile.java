@@ -12,7 +12,9 @@ final class JournalFile {
   /**
    * Most files die within a snapshot interval, so the more there is to copy, the longer it waits.
    */
-  private static final long COMPACTION_DELAY_MS_PER_PERCENT = 2_000;
+  private static final long COMPACTION_DELAY_MS_PER_PERCENT = 10_000;
+
+  private static final long MAX_COMPACTION_DELAY_MS = 30_000;
 
   private static final long NOT_SPARSE = Long.MAX_VALUE;
 
@@ -53,6 +55,7 @@ final class JournalFile {
       return false;
     }
     sparseSinceMs = Math.min(sparseSinceMs, nowMs);
-    return nowMs - sparseSinceMs >= (long) (100 * liveShare * COMPACTION_DELAY_MS_PER_PERCENT);
+    long delayMs = (long) (100 * liveShare * COMPACTION_DELAY_MS_PER_PERCENT);
+    return nowMs - sparseSinceMs >= Math.min(delayMs, MAX_COMPACTION_DELAY_MS);
   }
 }

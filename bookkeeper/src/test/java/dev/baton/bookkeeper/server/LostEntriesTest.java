@@ -49,7 +49,7 @@ class LostEntriesTest extends BookieFaultFixture {
         bookies.getDisk(1).resolve("bookie/disk-counter"),
         oldDisk.resolve("bookie/disk-counter"),
         StandardCopyOption.REPLACE_EXISTING);
-    Files.deleteIfExists(oldDisk.resolve("bookie/clean-stop"));
+
     bookies.wipeDisk(1);
     Files.move(oldDisk, bookies.getDisk(1));
 
@@ -82,26 +82,18 @@ class LostEntriesTest extends BookieFaultFixture {
   }
 
   @Test
-  void crashedBookieIsPartOfAQuorumOnceItIsReady() throws IOException {
+  void bookieOnACopiedDiskIsPartOfAQuorumOnceItIsReady() throws IOException {
     appendRecords(5);
-    bookies.crashBookie(1);
+    bookies.stopBookie(1);
+    Path copy = directory.resolve("copy");
+    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), copy.toFile());
+    bookies.wipeDisk(1);
+    Files.move(copy, bookies.getDisk(1));
     bookies.startBookie(1);
     bookies.waitUntilReady(1);
     bookies.stopBookie(0);
 
     assertThat(fenceWithRetries()).isEqualTo(5);
-  }
-
-  @Test
-  void survivingWriterEndsItsSegmentWhileACrashedBookieWaitsForAPeer() throws IOException {
-    List<SegmentRecord> appended = appendRecords(5);
-    bookies.crashBookie(0);
-    bookies.crashBookie(1);
-    TestSegments.assertAppendFails(appender);
-    bookies.startBookie(1);
-
-    assertThat(fenceWithRetries()).isEqualTo(5);
-    TestSegments.assertReadable(otherStore, id, appended);
   }
 
   @Test

@@ -24,7 +24,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,12 +109,6 @@ final class TestBookies implements AutoCloseable {
 
   void stopBookie(int index) {
     running.remove(index).close();
-  }
-
-  /** Stops the bookie, and leaves no proof of a clean stop on its disk. */
-  void crashBookie(int index) throws IOException {
-    stopBookie(index);
-    Files.deleteIfExists(getDisk(index).resolve("bookie/clean-stop"));
   }
 
   /**
