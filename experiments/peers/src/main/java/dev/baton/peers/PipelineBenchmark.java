@@ -85,13 +85,12 @@ final class PipelineBenchmark {
             .mapToLong(second -> load.ackedBySecond().getOrDefault(second, 0L))
             .sum();
     Map<String, Double> cpuUsByStage = new LinkedHashMap<>();
-    endCpuNs.forEach(
-        (stage, cpuNs) ->
-            cpuUsByStage.put(stage, (cpuNs - startCpuNs.get(stage)) / eventCount / 1e3));
+    endCpuNs.forEach((stage, cpuNs) ->
+        cpuUsByStage.put(stage, Math.floorDiv(cpuNs - startCpuNs.get(stage), eventCount) / 1e3));
     return new Report(
         model.getSeed(),
         eventCount / (TO_SECOND - FROM_SECOND),
-        cpuUsByStage.values().stream().mapToDouble(Double::doubleValue).sum(),
+        cpuUsByStage.values().stream().mapToLong(cpuUs -> Math.round(cpuUs * 1e3)).sum() / 1e3,
         cpuUsByStage,
         load.ackLatency().getPercentileMs(99, FROM_SECOND, TO_SECOND),
         drainSeconds);

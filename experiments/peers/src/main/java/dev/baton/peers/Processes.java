@@ -41,6 +41,11 @@ final class Processes {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages",
             "-XX:+UseParallelGC",
+            // The JVM's defaults, in place of the limits that suit Baton.
+            "-XX:InlineSmallCode=2500",
+            "-XX:MaxInlineLevel=15",
+            // As for the log servers of Baton's local cluster.
+            "-XX:TieredStopAtLevel=" + (mainClass.startsWith("kafka.") ? 1 : 4),
             "-XX:ActiveProcessorCount=4",
             "-cp",
             System.getProperty("java.class.path"),

@@ -19,7 +19,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * A store or a consumer of the conventional pipeline. Arguments: Kafka's address, and its name. It
- * reads the final request count from standard input, and prints the sum of its events' fingerprints.
+ * reads the final request count from standard input, and prints the sum of its events'
+ * fingerprints.
  */
 final class TopicReader {
   private static final int PARTITIONS_PER_CONSUMER_THREAD = 4;
