@@ -39,12 +39,6 @@ public final class LocalJvmOptions {
           "-XX:+UseSerialGC",
           "-Xmn32m");
 
-  /**
-   * For a JVM that computes on each event. A smaller region would make each large log record start
-   * a marking cycle.
-   */
-  private static final List<String> HEAVY_LOAD_OPTIONS = List.of("-XX:G1HeapRegionSize=8m");
-
   private LocalJvmOptions() {}
 
   public static List<String> selectForConsumer() {
@@ -67,13 +61,29 @@ public final class LocalJvmOptions {
             "-Xms" + heapMb / 2 + "m",
             "-XX:ActiveProcessorCount=" + Math.min(maxCoreCount, coreCount)),
         computesOnEvents && coreCount >= MIN_CORES_FOR_OPTIMIZER
-            ? HEAVY_LOAD_OPTIONS
+            ? selectForHeavyLoad(heapMb)
             : LIGHT_LOAD_OPTIONS);
   }
 
+  /**
+   * For a JVM that computes on each event. It keeps G1, whose pauses stay short with a full heap.
+   */
+  private static List<String> selectForHeavyLoad(long heapMb) {
+    return List.of(
+        // A smaller region would make each large log record start a marking cycle.
+        "-XX:G1HeapRegionSize=8m",
+        "-XX:ParallelGCThreads=3",
+        // Most of a replica's unflushed blocks then die before a collection copies them.
+        "-Xmn" + heapMb * 2 / 5 + "m",
+        readMemoryMb() >= REFERENCE_MEMORY_MB ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+  }
+
+  private static long readMemoryMb() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+
   private static long computeHeapMb(Role role) {
-    long memoryMb =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long baseHeapMb =
         switch (role) {
           case CONTROLLER, LOG -> 512;
@@ -81,7 +91,7 @@ public final class LocalJvmOptions {
           case INGEST -> 1024;
           case QUERY -> 1536;
         };
-    return baseHeapMb * Math.clamp(memoryMb / REFERENCE_MEMORY_MB, 1, 2);
+    return baseHeapMb * Math.clamp(readMemoryMb() / REFERENCE_MEMORY_MB, 1, 2);
   }
 
   private static List<String> joinOptions(List<String> sizeOptions, List<String> loadOptions) {
