@@ -156,7 +156,6 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
         CompletableFuture<ReadResult> read = pendingRead;
         boolean isOpen = state.cursors.contains(this);
         if (read == null) {
-          scheduleRead(IDLE_READ_MS);
           return () -> {};
         }
         pendingRead = null;
