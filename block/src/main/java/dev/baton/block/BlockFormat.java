@@ -18,6 +18,10 @@ final class BlockFormat {
   static final int TYPE_MASK = 0x07;
   static final int FORM_SHIFT = 3;
   static final int FORM_MASK = 0x03;
+
+  /** In place of a {@link TextForm}: plain text that {@link DigitCodec} has encoded. */
+  static final int FORM_DIGITS = 3;
+
   static final int FLAG_SPARSE = 0x20;
   static final int FLAG_CONSTANT = 0x40;
   static final int FLAG_BLOOM_FILTER = 0x80;

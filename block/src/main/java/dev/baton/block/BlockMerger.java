@@ -87,7 +87,7 @@ public final class BlockMerger {
         ColumnGroup group =
             i < BlockFormat.SYSTEM_COLUMN_COUNT ? groups.get(i) : resolveGroup(source);
         group.addColumn(source, rowCount);
-        decodedBytes += (long) Long.BYTES * source.valueCount() + source.entries().length();
+        decodedBytes += (long) Long.BYTES * source.valueCount() + source.readEntryByteCount();
       }
     }
     rowCount += block.rowCount();

@@ -28,6 +28,7 @@ final class BlockWriter {
   private static final int MAX_ROWS_PER_COMPRESSED_BYTE = 2;
 
   private final IntegerCodec integers = new IntegerCodec();
+  private final DigitCodec digits = new DigitCodec();
   private final ByteWriter directory = new ByteWriter();
   private final ByteWriter text = new ByteWriter();
   private final ByteWriter chunks = new ByteWriter();
@@ -180,8 +181,12 @@ final class BlockWriter {
   private void writeEntries(DictionaryEntries entries) {
     int length = entries.byteCount;
     ByteWriter frames = entries.frames;
+    part.setSize(0);
     if (frames == null && (entries.form != TextForm.PLAIN || length < minCompressedBytes)) {
       writeBinaryPart(entries.bytes, 0, length);
+    } else if (frames == null && entries.lengths.size > 1 && digits.tryEncode(entries, part)) {
+      flags |= BlockFormat.FORM_DIGITS << BlockFormat.FORM_SHIFT;
+      writeBinaryPart(part.array(), 0, part.size());
     } else if (frames == null && length < MIN_FRAME_BYTES) {
       writePartTag(length, BlockFormat.PART_SHARED_TEXT);
       body.writeVarint(text.size());

@@ -233,9 +233,13 @@ public final class Column {
   }
 
   public StringDictionary readDictionary() {
-    ByteReader bytes = entries.loadBytes(block);
+
     int[] offsets = new int[entryCount + 1];
     openEntryLengths().readInts(offsets);
+    ByteReader bytes =
+        readFormCode() == BlockFormat.FORM_DIGITS
+            ? DigitCodec.decodeEntries(entries.borrowBytes(block), offsets, entryCount)
+            : entries.loadBytes(block);
     int offset = bytes.offset();
     for (int code = 0; code <= entryCount; code++) {
       int length = offsets[code];
@@ -251,8 +255,11 @@ public final class Column {
         : new IntegerReader.Runs(entries.length(), entryCount);
   }
 
-  Part entries() {
-    return entries;
+  /** Returns the total length of the entries in their {@link #form}. */
+  int readEntryByteCount() {
+    return readFormCode() == BlockFormat.FORM_DIGITS
+        ? entries.borrowBytes(block).readCount()
+        : entries.length();
   }
 
   /** Returns the scale of a double column, as {@link DoubleCodec} defines it. */
@@ -274,14 +281,14 @@ public final class Column {
     target.writeBytes(frames.array(), frames.offset(), entries.storedLength());
   }
 
-  /** Appends the uncompressed entries, in their stored form. */
-  void copyEntries(ByteWriter target) {
-    ByteReader bytes = entries.borrowBytes(block);
-    target.writeBytes(bytes.array(), bytes.offset(), entries.length());
+  TextForm form() {
+    return readFormCode() == BlockFormat.FORM_DIGITS
+        ? TextForm.PLAIN
+        : TextForm.fromCode(readFormCode());
   }
 
-  TextForm form() {
-    return TextForm.fromCode((flags >>> BlockFormat.FORM_SHIFT) & BlockFormat.FORM_MASK);
+  private int readFormCode() {
+    return (flags >>> BlockFormat.FORM_SHIFT) & BlockFormat.FORM_MASK;
   }
 
   private ByteReader readFilterPage(int page) {

@@ -87,7 +87,7 @@ final class StringMerger {
     for (Column source : sources) {
       if (!source.hasCopyableFrames()) {
         lengths.appendShifted(source.openEntryLengths(), 0);
-        source.copyEntries(bytes);
+        source.readDictionary().copyBytes(bytes);
       }
     }
     codes.clear();
@@ -99,7 +99,7 @@ final class StringMerger {
         codes.appendShifted(source.openValues(), lengths.size());
         lengths.appendShifted(source.openEntryLengths(), 0);
         source.copyFrames(frames);
-        framedByteCount += source.entries().length();
+        framedByteCount += source.readEntryByteCount();
       } else {
         codes.appendShifted(source.openValues(), nextUnframedCode);
         nextUnframedCode += source.dictionarySize();

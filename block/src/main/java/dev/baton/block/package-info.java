@@ -24,7 +24,7 @@
  * the directory. Large parts are chunks with their own checksums, so a reader fetches and verifies
  * only the columns that it uses. The first four columns have no name: time, dataset, sample rate,
  * and the exact text of times outside the 64-bit range. Empty codes mean that each value's code is
- * its index. {@code IntegerCodec}, {@code DoubleCodec}, {@code BloomFilter} and {@code TextForm}
- * describe the encodings of values.
+ * its index. {@code IntegerCodec}, {@code DoubleCodec}, {@code DigitCodec}, {@code BloomFilter} and
+ * {@code TextForm} describe the encodings of values.
  */
 package dev.baton.block;
