@@ -93,3 +93,9 @@ session now fails them itself (`ZooKeeperSessionTest`).
 
 With traffic into the leader's zone cut, its votes still arrived and won. The followers lost 1.5 s in trying to connect, and acks
 stalled for 3.9 s. A follower now ignores the votes of the leader that it has lost, for 700 ms.
+
+## A standby that had just resumed ignored a dead writer (`KafkaIT`)
+
+After a pause, a node counted no silence for a third of the pause's length, up to 10 s, although it was ready and a first standby.
+One zone resumed after 23 s, another was killed 4 s later, and acks stalled for 5.1 s. The grace period now ends for each
+partition when its writer answers a heartbeat that was sent after the pause (`TakeoverTest`).

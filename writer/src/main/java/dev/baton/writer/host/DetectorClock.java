@@ -20,6 +20,7 @@ final class DetectorClock {
   private static final long MAX_GRACE_MS = 10_000;
 
   private long lastTickMs;
+  private long pauseEndMs = Long.MIN_VALUE;
   private long graceEndMs = Long.MIN_VALUE;
   private double meanRoundTripMs;
 
@@ -36,11 +37,19 @@ final class DetectorClock {
   long recordTick(long nowMs) {
     long elapsedMs = nowMs - lastTickMs;
     lastTickMs = nowMs;
-    if (elapsedMs
-        >= MIN_PAUSE_MS) { // The backlog of requests that follows a pause delays heartbeats.
+    if (elapsedMs >= MIN_PAUSE_MS) {
+      pauseEndMs = nowMs;
       graceEndMs = Math.max(graceEndMs, nowMs + Math.min(elapsedMs / 3, MAX_GRACE_MS));
     }
-    long stepMs = nowMs < graceEndMs ? 0 : Math.min(elapsedMs, MAX_STEP_MS);
+    long stepMs = Math.min(elapsedMs, MAX_STEP_MS);
     return Math.round(stepMs / Math.max(1, meanRoundTripMs / NORMAL_ROUND_TRIP_MS));
+  }
+
+  /**
+   * Returns whether a writer's silence does not count yet, because the backlog that follows a pause
+   * delays heartbeats. That ends once it has answered a heartbeat sent after the pause.
+   */
+  boolean isInGracePeriod(long answeredHeartbeatSentMs) {
+    return lastTickMs < graceEndMs && answeredHeartbeatSentMs < pauseEndMs;
   }
 }

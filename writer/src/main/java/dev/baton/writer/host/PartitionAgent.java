@@ -59,6 +59,7 @@ final class PartitionAgent {
   private PartitionState state;
   private Phase phase = new Standby();
   private CompletableFuture<StateDelta> sealReply = new CompletableFuture<>();
+  private long answeredHeartbeatSentMs = Long.MIN_VALUE;
   private long failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
@@ -76,6 +77,10 @@ final class PartitionAgent {
 
   PartitionState state() {
     return state;
+  }
+
+  long answeredHeartbeatSentMs() {
+    return answeredHeartbeatSentMs;
   }
 
   Ownership getOwnership() {
@@ -143,7 +148,8 @@ final class PartitionAgent {
     policy.recordStandbyReply();
   }
 
-  void applyHeartbeat(HeartbeatRequest request, HeartbeatReply reply) {
+  void applyHeartbeat(HeartbeatRequest request, HeartbeatReply reply, long sentMs) {
+    answeredHeartbeatSentMs = sentMs;
     host.directory().offerOwnership(partition, reply.ownership());
     policy.setWriter(getOwnership().writer());
     StateDelta delta = reply.delta();

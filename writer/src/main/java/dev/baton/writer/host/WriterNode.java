@@ -58,7 +58,8 @@ public final class WriterNode {
             host.loop(),
             host.transport(),
             WriterMethods.HEARTBEAT,
-            (request, reply, _) -> agents.get(request.partition()).applyHeartbeat(request, reply));
+            (request, reply, sentMs) ->
+                agents.get(request.partition()).applyHeartbeat(request, reply, sentMs));
     this.standbyLookups =
         new BatchedPoll<>(
             host.loop(),
@@ -94,7 +95,8 @@ public final class WriterNode {
   private void runTick() {
     long nowMs = host.loop().monotonicMs();
     long runningMs = clock.recordTick(nowMs);
-    agents.forEach(agent -> agent.advanceTime(runningMs));
+    agents.forEach(agent ->
+        agent.advanceTime(clock.isInGracePeriod(agent.answeredHeartbeatSentMs()) ? 0 : runningMs));
     if (isStopping) {
       maybeFinishStop(nowMs);
     } else {

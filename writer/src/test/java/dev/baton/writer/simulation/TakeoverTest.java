@@ -100,6 +100,19 @@ class TakeoverTest {
   }
 
   @Test
+  void standbyThatHasJustResumedReplacesAWriterThatItHeardAgain() {
+    Scenario.runScript(scenario -> {
+      scenario.getProcess("ingest-1").pause(30_000);
+      scenario.simulation.advanceTime(31_000);
+      scenario.getProcess("ingest-0").crash();
+
+      scenario.appendBatch("ingest-2");
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(1_600);
+    });
+  }
+
+  @Test
   void starvedNodesWaitLongerButStillReplaceDeadWriter() {
     Scenario.runScript(scenario -> {
       for (long delayMs = 0; delayMs < 40_000; delayMs += 450) {
