@@ -16,6 +16,8 @@ space only by whole ledger, and cannot create a ledger while one of three zones 
 
 ## Returning disk space
 
+This section and "A bookie's CPU" describe BookKeeper's own storage, which [a single journal](bookie-storage.md) later replaced.
+
 The starting design rolled ledgers inside a segment. Each roll is a metadata write, and one with an unknown outcome leaves the
 writer unable to use either ledger, although ingest must go on without controllers. Implicit ledgers of a fixed length avoid the
 write, but a fence must then search for the current one.
@@ -48,7 +50,7 @@ bookie and a lagging one would then have got two denials of an old entry. Limbo 
 passed it.
 
 A remaining limit: a rollback of under a second (or to a time when the controllers were down), together with the loss of the only
-other copy, is not detected.
+other copy, is not detected. [A sentinel file](bugs-log-engines.md) later narrowed that to rollbacks below the file system.
 
 ## Settings that did not do what their names say
 

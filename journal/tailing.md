@@ -41,3 +41,8 @@ log for its confirmed end once a second, and gain no freshness.
 | 64 MiB/s per core, 25 reads of 2 MiB in flight | Blamed when job nodes never recovered at 1.5 million events/s. That guess was wrong: the cause was a buffer leak in the BookKeeper reads. But a fixed rate can fall below the arrival rate, so it went |
 | No rate, 8 reads of 1 MiB | Too few against a saturated bookie at 2 million events/s: nearly idle job nodes fell 60 s behind |
 | 8 reads reserved, plus what the tail leaves of 48; a reader counts as catching up from 15 s of lag | Current |
+
+## The poll interval
+
+Polling every 200 ms instead of 100 halves the polls and the reads. In `uniform` at 200,000 events/s, the log threads of three query nodes went from
+92 to 72 ms of CPU a second, and those of two job nodes from 86 to 77. Ack-to-queryable p99 rose from 122 to 206 ms, against a gate of 2 s (one run each).

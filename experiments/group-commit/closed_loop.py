@@ -24,7 +24,9 @@ def send_events(port, key):
 
 for client_count in map(int, sys.argv[3:]):
     with ThreadPoolExecutor(client_count) as pool:
-        results = pool.map(lambda _: send_events(int(sys.argv[1]), sys.argv[2]), range(client_count))
+        results = pool.map(
+            lambda _: send_events(int(sys.argv[1]), sys.argv[2]), range(client_count)
+        )
         latencies = sorted(latency for result in results for latency in result)
     print(
         f"{client_count} clients: {len(latencies) / DURATION_SECONDS:.0f} acks/s,"
