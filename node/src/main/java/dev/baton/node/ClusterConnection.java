@@ -28,10 +28,16 @@ public final class ClusterConnection implements Service {
     access = new ClusterAccess(zone, credentials, metadata, rpc, meters);
   }
 
-  /**
-   * Connects in the background to the internal ports of {@code controllers}. The connection closes
-   * {@code threads}.
-   */
+  /** Connects in the background to the internal ports of {@code controllers}. */
+  public static ClusterConnection open(
+      List<Endpoint> controllers,
+      String zone,
+      ClusterCredentials credentials,
+      MeterRegistry meters) {
+    return open(controllers, zone, credentials, meters, new NetworkThreads(1));
+  }
+
+  /** Connects on {@code threads}, which the connection closes. */
   public static ClusterConnection open(
       List<Endpoint> controllers,
       String zone,

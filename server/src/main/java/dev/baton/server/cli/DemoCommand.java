@@ -56,7 +56,7 @@ final class DemoCommand implements Callable<Integer> {
       ClusterClient client =
           cluster.startCluster(
               local, requireNonNull(specification).commandLine().getParseResult(), Workload.DEMO);
-      // The nodes' own upkeep takes most of a small machine.
+      // The nodes' background tasks take most of a small machine.
       int coreCount = Runtime.getRuntime().availableProcessors();
       int rate = Math.min(MAX_RATE, ONE_CORE_RATE * coreCount * coreCount);
       BenchmarkSettings settings =

@@ -25,7 +25,6 @@ import dev.baton.server.config.NodeSpecification;
 import dev.baton.server.config.Topology;
 import dev.baton.server.deploy.ClusterDirectory;
 import dev.baton.testing.harness.ProcessCluster;
-import dev.baton.transport.NetworkThreads;
 import dev.baton.verify.Verifier;
 import dev.baton.verify.probe.ProbeListener;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -198,11 +197,7 @@ class SecureDeploymentIT {
 
   private static ClusterConnection openConnection(ClusterCredentials credentials) {
     return ClusterConnection.open(
-        topology.listMetadataEndpoints(),
-        "a",
-        credentials,
-        new SimpleMeterRegistry(),
-        new NetworkThreads(1));
+        topology.listMetadataEndpoints(), "a", credentials, new SimpleMeterRegistry());
   }
 
   private static int readStatus(ClusterFile.Node node, String token, String path) {
