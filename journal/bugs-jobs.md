@@ -43,4 +43,28 @@ channel, and the channels of deleted rules stayed for a day.
 
 Trimming cannot happen when a bucket is closed, because taking a snapshot closes buckets on one node only.
 
-Still unbounded per environment: the workers' uncommitted tallies, up to 11 MB for each of its partitions on a node.
+## Workers' results had no bound on a node
+
+Found by review, then reproduced on real processes: 160 percentile triggers in an environment of 96 partitions, one job node with
+768 MiB of heap, and 1,200 batches of 257 values from 128 powers of two in 8 s. The node ran out of memory within 13 s.
+
+Such a batch of 2 KB becomes 11 MB of decoded sketches and 1.3 MB of encoded ones, for each partition and second. A worker checked
+its own limit only between reads, so one read of a backlog could also hold hundreds of seconds.
+
+- Tallies are encoded at the end of each read, so only a running thread holds decoded ones.
+- All workers of a node share `ResultBudget`, 48 MiB, until their commits count. A third is reserved for workers with small results.
+- A worker stops between two records of a read, derives its checkpoint there, and reads the rest again later. Keeping the rest
+  would take 1 MiB for each partition.
+
+The same run then ended with exact counts after 132 s on a saturated machine, with about 120 MB of live heap. `WorkerMemoryTest` checks
+the bound and the counts. Such a tenant still delays the rules of environments on its own partitions.
+
+## A job node that fell behind did not recover
+
+Found in `fleet` at 2 million events/s, on a machine that lost a third of its CPU to other guests. Collection took 27% of the job
+node's CPU, job lag passed 30 s, and the log was trimmed past its copy of the state. It kept its partitions while it recovered.
+
+We attribute the collector's share to the 50 ms pause target: G1 shrank the young generation, and promoted buffers and tallies.
+Job nodes now have a target of 400 ms and the budget above, and the controller gives a node that is not ready no partitions while
+another is ready. In a later run, on a machine without contention, collection took 2.7% and the live heap stayed at 160 MB.
+The original conditions were not repeated.
