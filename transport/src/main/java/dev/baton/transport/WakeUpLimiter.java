@@ -14,22 +14,10 @@ import java.util.concurrent.locks.LockSupport;
 final class WakeUpLimiter implements SelectStrategy {
   static final int MAX_TOKEN_COUNT = 16;
 
-  /**
-   * After this many consecutive sleeps that batched no two sockets, the limit is suspended. The
-   * thread then has a single busy peer, such as a sequential client, which sleeping would only slow
-   * down.
-   */
-  static final int MAX_UNBATCHED_SLEEP_COUNT = 16;
-
-  static final long SUSPENSION_NS = 3_000_000_000L;
-
   private final long intervalNs;
 
   /** The index of the last interval whose token is spent. */
   private long spentInterval = Long.MIN_VALUE;
-
-  private int unbatchedSleepCount;
-  private long suspensionEndNs = Long.MIN_VALUE;
 
   WakeUpLimiter(Duration interval) {
     this.intervalNs = interval.toNanos();
@@ -46,7 +34,6 @@ final class WakeUpLimiter implements SelectStrategy {
       LockSupport.parkNanos(delayNs);
       // With SELECT, Netty would skip the sockets if a task has arrived.
       readyCount = pollSockets.get();
-      recordSleep(readyCount, System.nanoTime());
     }
     return readyCount > 0 ? readyCount : SELECT;
   }
@@ -59,14 +46,6 @@ final class WakeUpLimiter implements SelectStrategy {
     long currentInterval = Math.floorDiv(nowNs, intervalNs);
     spentInterval =
         Math.clamp(spentInterval, currentInterval - MAX_TOKEN_COUNT, currentInterval) + 1;
-    return nowNs < suspensionEndNs ? 0 : Math.max(0, spentInterval * intervalNs - nowNs);
-  }
-
-  void recordSleep(int readySocketCount, long nowNs) {
-    unbatchedSleepCount = readySocketCount > 1 ? 0 : unbatchedSleepCount + 1;
-    if (unbatchedSleepCount == MAX_UNBATCHED_SLEEP_COUNT) {
-      unbatchedSleepCount = 0;
-      suspensionEndNs = nowNs + SUSPENSION_NS;
-    }
+    return Math.max(0, spentInterval * intervalNs - nowNs);
   }
 }

@@ -29,21 +29,6 @@ class WakeUpLimiterTest {
   }
 
   @Test
-  void limitIsSuspendedWhileSleepingBatchesNothing() {
-    for (int i = 1; i <= 2 * WakeUpLimiter.MAX_UNBATCHED_SLEEP_COUNT - 1; i++) {
-      limiter.takeToken(0);
-      limiter.recordSleep(i == WakeUpLimiter.MAX_UNBATCHED_SLEEP_COUNT ? 2 : 1, 0);
-    }
-    assertThat(limiter.takeToken(0)).isPositive();
-
-    limiter.recordSleep(1, 0);
-    for (int i = 0; i < 2 * WakeUpLimiter.MAX_TOKEN_COUNT; i++) {
-      assertThat(limiter.takeToken(WakeUpLimiter.SUSPENSION_NS - 1)).isZero();
-    }
-    assertThat(limiter.takeToken(WakeUpLimiter.SUSPENSION_NS)).isPositive();
-  }
-
-  @Test
   void threadWithWorkSpendsNoToken() throws Exception {
     WakeUpLimiter dailyLimiter = new WakeUpLimiter(Duration.ofDays(1));
     for (int i = 0; i < 2 * WakeUpLimiter.MAX_TOKEN_COUNT; i++) {
