@@ -52,6 +52,19 @@ differently sized bookies).
 We expected the bytes to dominate what was left. They do not: copies and CRC-32C are about a fifth of the network thread, and the rest is spread
 over wake-ups and Netty's pipeline, with no method above 8%. The journal thread spends 60% of its time in the kernel.
 
+## Reads from disk
+
+`experiments/bookie-storage/ColdReads.java`, one thread and 64 interleaved ledgers, median (worst) of three runs on a busy machine and a shared disk:
+
+| Entry | Write, MB/s | First ledger from disk, entries/s | The other ledgers, entries/s |
+| --- | --- | --- | --- |
+| 50 KB | 441 (103) | 1,635 (489) | 16,646 (8,194) |
+| 150 bytes | 78 (15) | 3,882 (1,629) | 65,076 (58,791) |
+
+A busy partition appends 25 to 125 records a second, so a lone reader catches up. But a 1 MiB read of small entries took seconds, so a read now asks
+for at most 256. The first version also served any read of up to 32 entries on the network thread, where a disk read delays every append. Now a reader
+asks for that only within a second of having reached the end.
+
 ## Smaller changes, not measured alone
 
 - An idle bookie no longer advances its disk counter, which cost two fsyncs and a metadata write every second.

@@ -51,10 +51,8 @@ public final class BookieConnections implements Service {
   /** The reply of a bookie that lacks an entry, but may have had it. Recovery does not count it. */
   private static final int LIMBO_CODE = Code.UnauthorizedAccessException;
 
-  /**
-   * So few entries before a known end are probably in memory, and skip the bookie's disk threads.
-   */
-  private static final int MAX_TAIL_READ_COUNT = 32;
+  /** Each entry may cost a disk read, so this bounds the time that a reply takes. */
+  private static final int MAX_READ_ENTRY_COUNT = 256;
 
   private static final int CORES_PER_THREAD = 8;
 
@@ -93,27 +91,24 @@ public final class BookieConnections implements Service {
   }
 
   /** Reads consecutive entries. The list is empty if the bookie lacks the first. */
-  public CompletableFuture<List<StoredEntry>> readEntries(
-      String bookie, long ledgerId, long fromOffset, long endOffset, int maxBytes) {
+  public CompletableFuture<List<StoredEntry>> readEntries(String bookie, EntryRange range) {
     CompletableFuture<List<StoredEntry>> result = new CompletableFuture<>();
-    int maxCount = Math.clamp(endOffset - fromOffset, 1, Integer.MAX_VALUE);
+
     batchReads.batchReadEntries(
         BookieId.parse(bookie),
-        ledgerId,
-        fromOffset,
-        maxCount,
-        Math.min(maxBytes, SegmentStore.MAX_RECORD_BYTES),
+        range.ledgerId(),
+        range.fromOffset(),
+        Math.clamp(range.endOffset() - range.fromOffset(), 1, MAX_READ_ENTRY_COUNT),
+        Math.min(range.maxBytes(), SegmentStore.MAX_RECORD_BYTES),
         (code, _, _, buffers, _) ->
             completeRead(
                 result,
                 bookie,
                 code == LIMBO_CODE ? Code.NoSuchEntryException : code,
                 List::of,
-                () -> copyEntries(buffers, ledgerId, fromOffset)),
+                () -> copyEntries(buffers, range.ledgerId(), range.fromOffset())),
         null,
-        maxCount <= MAX_TAIL_READ_COUNT
-            ? BookieProtocol.FLAG_HIGH_PRIORITY
-            : BookieProtocol.FLAG_NONE,
+        range.isRecent() ? BookieProtocol.FLAG_HIGH_PRIORITY : BookieProtocol.FLAG_NONE,
         null,
         false,
         Runnable::run);

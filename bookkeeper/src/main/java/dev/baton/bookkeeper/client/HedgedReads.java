@@ -33,16 +33,13 @@ final class HedgedReads {
   }
 
   /** Completes with an empty list only if every bookie replies that it lacks the entries. */
-  CompletableFuture<List<StoredEntry>> readEntries(
-      List<String> bookies, long ledgerId, long fromOffset, long endOffset, int maxBytes) {
+  CompletableFuture<List<StoredEntry>> readEntries(List<String> bookies, EntryRange range) {
     if (bookies.isEmpty()) {
       return CompletableFuture.failedFuture(
           new UnavailableException("no log server has started yet"));
     }
     Read read =
-        new Read(
-            states.rankBookies(bookies),
-            bookie -> connections.readEntries(bookie, ledgerId, fromOffset, endOffset, maxBytes));
+        new Read(states.rankBookies(bookies), bookie -> connections.readEntries(bookie, range));
     loop.execute(read::askNextBookie);
     return read.result;
   }

@@ -3,6 +3,7 @@ package dev.baton.bookkeeper.client;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class LedgerReader implements SegmentReader {
   private static final long STRAGGLER_TIMEOUT_MS = 100;
+  private static final long RECENT_MS = 1_000;
 
   private final SegmentId id;
   private final long ledgerId;
@@ -27,6 +29,9 @@ final class LedgerReader implements SegmentReader {
   private final BookieConnections connections;
   private final HedgedReads reads;
   private volatile List<String> ensemble = List.of();
+
+  /** Until this time the unread entries are recent, because a read has just reached the end. */
+  private volatile long recentUntilMs = Long.MIN_VALUE;
 
   LedgerReader(
       SegmentId id, LedgerTable ledgers, BookieConnections connections, HedgedReads reads) {
@@ -43,12 +48,18 @@ final class LedgerReader implements SegmentReader {
   @Override
   public CompletableFuture<List<SegmentRecord>> readRecords(
       long fromOffset, long endOffset, int maxBytes) {
+    long startMs = ThreadEventLoop.readMonotonicMs();
+    EntryRange range =
+        new EntryRange(ledgerId, fromOffset, endOffset, maxBytes, startMs < recentUntilMs);
     return reads
-        .readEntries(listBookies(), ledgerId, fromOffset, endOffset, maxBytes)
+        .readEntries(listBookies(), range)
         .thenApply(entries -> {
           if (entries.isEmpty()) {
             throw new LogMismatchException(
                 "no log server has offset " + fromOffset + " of segment " + id);
+          }
+          if (fromOffset + entries.size() == endOffset) {
+            recentUntilMs = startMs + RECENT_MS;
           }
           return entries.stream()
               .map(entry -> new SegmentRecord(entry.offset(), entry.payload()))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryStore;
@@ -195,7 +196,8 @@ final class LedgerRepairer {
       return failedPeers.contains(peer)
           ? List.of()
           : Futures.awaitResult(
-              peers.readEntries(peer, ledgerId, fromOffset, endOffset, BATCH_BYTES));
+              peers.readEntries(
+                  peer, new EntryRange(ledgerId, fromOffset, endOffset, BATCH_BYTES, false)));
     } catch (UnavailableException | CorruptDataException _) {
       failedPeers.add(peer);
       return List.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.UnavailableException;
@@ -122,9 +123,16 @@ class LostEntriesTest extends BookieFaultFixture {
     bookies.waitUntilReady(1);
     BookieConnections connections = bookies.openConnections();
     for (String bookie : List.of("blue-1", "blue-2")) {
-      assertThat(
-              awaitResult(
-                  connections.readEntries(bookie, LedgerRecord.toLedgerId(id), 0, 600, 1 << 20)))
+      List<StoredEntry> stored = new ArrayList<>();
+      for (int offset = 0; offset < 600; offset += 200) {
+        stored.addAll(
+            awaitResult(
+                connections.readEntries(
+                    bookie,
+                    new EntryRange(
+                        LedgerRecord.toLedgerId(id), offset, offset + 200, 1 << 20, false))));
+      }
+      assertThat(stored)
           .extracting(StoredEntry::payload)
           .containsExactlyElementsOf(appended.stream().map(SegmentRecord::bytes).toList());
     }
