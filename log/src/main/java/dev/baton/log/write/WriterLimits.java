@@ -1,6 +1,7 @@
 package dev.baton.log.write;
 
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.state.DeduplicationWindow;
 
 /**
  * The sizes and periods of a partition's writer.
@@ -9,13 +10,20 @@ import dev.baton.log.segment.SegmentStore;
  * @param maxUnconfirmedBytes the writer refuses new batches while it holds this much
  * @param snapshotIntervalMs the mean time between snapshots of a busy partition
  * @param deduplicationWindowMs for how much log time a batch ID is kept
+ * @param maxIdCountPerNode the most batch IDs that a node holds, as a writer or a standby
  */
 public record WriterLimits(
     int maxGroupBytes,
     long maxUnconfirmedBytes,
     long snapshotIntervalMs,
-    long deduplicationWindowMs) {
+    long deduplicationWindowMs,
+    long maxIdCountPerNode) {
   /** The window is the promised 15 minutes, plus one for a resend's way to the writer. */
   public static final WriterLimits DEFAULT =
-      new WriterLimits(SegmentStore.MAX_RECORD_BYTES / 2, 32 << 20, 18_000, 16 * 60_000);
+      new WriterLimits(
+          SegmentStore.MAX_RECORD_BYTES / 2,
+          32 << 20,
+          18_000,
+          16 * 60_000,
+          Runtime.getRuntime().maxMemory() / 3 / DeduplicationWindow.MAX_BYTES_PER_ID);
 }

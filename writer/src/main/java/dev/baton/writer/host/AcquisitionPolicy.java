@@ -63,6 +63,11 @@ final class AcquisitionPolicy {
     return candidates.contains(nodeName);
   }
 
+  /** Returns whether the placement prefers two other nodes. */
+  boolean isThirdCandidate() {
+    return candidates.indexOf(nodeName) > 1;
+  }
+
   boolean isWriterSilent() {
     return silenceMs >= SILENCE_TIMEOUT_MS;
   }

@@ -60,6 +60,7 @@ final class PartitionAgent {
   private Phase phase = new Standby();
   private CompletableFuture<StateDelta> sealReply = new CompletableFuture<>();
   private long answeredHeartbeatSentMs = Long.MIN_VALUE;
+  private long droppedIdCount;
   private long failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
@@ -100,6 +101,31 @@ final class PartitionAgent {
     return phase instanceof Standby;
   }
 
+  boolean isSecondStandby() {
+    return isStandby()
+        && policy.isThirdCandidate()
+        && !getOwnership().writer().equals(host.nodeName());
+  }
+
+  /** Returns the size of the dropped copy of the writer's window, or 0 if this node keeps one. */
+  long droppedIdCount() {
+    return droppedIdCount;
+  }
+
+  void dropCopy() {
+    droppedIdCount += state.window().idCount();
+    state = createEmptyState();
+  }
+
+  void resumeCopy() {
+    droppedIdCount = 0;
+  }
+
+  HeartbeatRequest createHeartbeat() {
+    return new HeartbeatRequest(
+        partition, droppedIdCount > 0 ? HeartbeatRequest.NO_IDS : state.window().endIndex());
+  }
+
   /** Returns whether this node should send heartbeats to the partition's writer. */
   boolean isFollowing() {
     return !(phase instanceof Writing) && policy.isCandidate();
@@ -123,6 +149,9 @@ final class PartitionAgent {
     if (policy.isWriterSilent() && !sealReply.isDone()) {
       sealReply.completeExceptionally(
           new UnavailableException("the writer stopped answering during a handoff"));
+    }
+    if (droppedIdCount > 0 && !isSecondStandby()) {
+      resumeCopy();
     }
     boolean needsState =
         !isStandby() || policy.isCandidate() || getOwnership().writer().equals(host.nodeName());

@@ -4,7 +4,6 @@ import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
-import dev.baton.log.state.DeduplicationWindow;
 import dev.baton.log.state.StateDelta;
 import dev.baton.node.HandoffCommand;
 import dev.baton.node.NodeContext;
@@ -20,7 +19,6 @@ import dev.baton.writer.protocol.WriterMethods;
 import dev.baton.writer.protocol.WriterTransport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -33,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterEndpoints {
   private static final long MAX_UNCONFIRMED_BYTES = Runtime.getRuntime().maxMemory() / 8;
-  private static final long MAX_WINDOW_ID_COUNT =
-      Runtime.getRuntime().maxMemory() / 3 / DeduplicationWindow.MAX_BYTES_PER_ID;
   private static final long MAX_REQUEST_AGE_MS = 30_000;
   private static final int MAX_HEARTBEAT_ID_COUNT = 1 << 17;
 
@@ -42,7 +38,7 @@ final class WriterEndpoints {
   private final List<PartitionAgent> agents;
   private final BooleanSupplier isStopping;
   private long unconfirmedBytes;
-  private long maxIdCountPerWindow = MAX_WINDOW_ID_COUNT;
+  private long maxIdCountPerWindow = Long.MAX_VALUE;
 
   WriterEndpoints(HostContext host, List<PartitionAgent> agents, BooleanSupplier isStopping) {
     this.isStopping = isStopping;
@@ -62,12 +58,8 @@ final class WriterEndpoints {
     transport.serveMethod(node, HandoffCommand.METHOD, this::handleHandoff);
   }
 
-  /** Once the windows fill their share of the heap, only those below the mean size may grow. */
-  void updateWindowLimit(LongSummaryStatistics idCounts) {
-    maxIdCountPerWindow =
-        idCounts.getSum() < MAX_WINDOW_ID_COUNT
-            ? MAX_WINDOW_ID_COUNT
-            : MAX_WINDOW_ID_COUNT / idCounts.getCount();
+  void setWindowLimit(long idCount) {
+    maxIdCountPerWindow = idCount;
   }
 
   private CompletableFuture<AppendReply> handleAppend(AppendRequest request) {

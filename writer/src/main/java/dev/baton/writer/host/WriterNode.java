@@ -12,7 +12,6 @@ import dev.baton.writer.protocol.WriterMethods;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -34,6 +33,7 @@ public final class WriterNode {
   private final HostContext host;
   private final List<PartitionAgent> agents;
   private final WriterEndpoints endpoints;
+  private final WindowBudget budget;
   private final DetectorClock clock;
   private final BatchedPoll<HeartbeatRequest, HeartbeatReply> heartbeats;
   private final BatchedPoll<TailRequest, TailReply> standbyLookups;
@@ -66,6 +66,7 @@ public final class WriterNode {
             host.transport(),
             WriterMethods.LOOKUP,
             (request, reply, _) -> agents.get(request.partition()).applyStandbyReply(reply));
+    this.budget = new WindowBudget(host.writers().limits().maxIdCountPerNode());
     this.clock = new DetectorClock(host.loop().monotonicMs());
     heartbeats.setRoundTripListener(clock::recordRoundTrip);
     node.health().addReadinessCheck(() -> status.problems());
@@ -104,6 +105,8 @@ public final class WriterNode {
     }
     if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
       detectIsolation();
+      budget.adjustCopies(agents);
+      endpoints.setWindowLimit(budget.computeLimitPerWindow(agents));
       sendHeartbeats();
       publishStatus();
     }
@@ -138,9 +141,7 @@ public final class WriterNode {
   private void sendHeartbeats() {
     for (PartitionAgent agent : agents) {
       if (agent.isFollowing()) {
-        heartbeats.addRequest(
-            agent.getOwnership().writer(),
-            new HeartbeatRequest(agent.partition(), agent.state().window().endIndex()));
+        heartbeats.addRequest(agent.getOwnership().writer(), agent.createHeartbeat());
         agent
             .findLateStandby()
             .ifPresent(
@@ -152,12 +153,6 @@ public final class WriterNode {
   }
 
   private void publishStatus() {
-    LongSummaryStatistics idCounts =
-        agents.stream()
-            .mapToLong(agent -> agent.state().window().idCount())
-            .filter(count -> count > 0)
-            .summaryStatistics();
-    endpoints.updateWindowLimit(idCounts);
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionAgent agent : agents) {
       agent
@@ -178,7 +173,7 @@ public final class WriterNode {
             unroutedCount == 0
                 ? List.of()
                 : List.of(unroutedCount + " partitions have no route yet"),
-            idCounts.getSum());
+            WindowBudget.summarizeWindows(agents).getSum());
   }
 
   private void maybeFinishStop(long nowMs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
@@ -22,6 +23,36 @@ class DeduplicationTest {
   private static final long MINUTE_MS = 60_000;
 
   private final Scenario scenario = new Scenario(new Simulation(1), WriterLimits.DEFAULT);
+
+  @Test
+  void secondStandbyDropsItsCopyBeforeAWriterRefusesAndCanStillTakeOver() {
+    Simulation.runSeeds(
+        10,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(
+                  simulation, 3, 3, new WriterLimits(1_024, 16_384, 1_500, 600_000, 250));
+          Workload workload = new Workload(cluster);
+          History history = workload.history();
+          PartitionedLog log = cluster.getNode("ingest-2").log();
+          for (int index = 0; index < 300; index++) {
+            history.sendNewBatch(log, index % 3, 100);
+            simulation.advanceTime(20);
+          }
+          simulation.advanceTime(1_000);
+          assertThat(history.submissions()).allMatch(History.Submission::isAcked);
+
+          cluster.getNode("ingest-0").process().pause(10_000);
+          cluster.getNode("ingest-1").process().pause(10_000);
+          List.copyOf(history.submissions())
+              .forEach(submission -> history.resendBatch(log, submission));
+          simulation.advanceTime(9_000);
+
+          assertThat(history.submissions()).allMatch(History.Submission::isAcked);
+          simulation.advanceTime(30_000);
+          workload.finishAndCheck();
+        });
+  }
 
   @Test
   void windowOutlastsOutageWrongClockTrimmingAndLossOfAllMemory() {
@@ -78,7 +109,10 @@ class DeduplicationTest {
         10,
         simulation -> {
           Scenario sliding =
-              new Scenario(simulation, new WriterLimits(4_096, 65_536, 1_500, 10_000));
+              new Scenario(
+                  simulation,
+                  new WriterLimits(
+                      4_096, 65_536, 1_500, 10_000, WriterLimits.DEFAULT.maxIdCountPerNode()));
           for (int round = 0; round < 12; round++) {
             List<History.Submission> recent = new ArrayList<>();
             for (int i = 0; i < 250; i++) {

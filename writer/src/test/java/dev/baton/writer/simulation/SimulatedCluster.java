@@ -51,7 +51,12 @@ public final class SimulatedCluster {
 
   /** Small enough that short runs fragment batches, fill queues and finish many snapshots. */
   public static final WriterLimits SMALL_LIMITS =
-      new WriterLimits(1_024, 16_384, 1_500, WriterLimits.DEFAULT.deduplicationWindowMs());
+      new WriterLimits(
+          1_024,
+          16_384,
+          1_500,
+          WriterLimits.DEFAULT.deduplicationWindowMs(),
+          WriterLimits.DEFAULT.maxIdCountPerNode());
 
   /** One incarnation of a process; {@code writers} is null unless it is an ingest node. */
   public record Node(
