@@ -1,12 +1,12 @@
 package dev.baton.query;
 
+import dev.baton.common.CallerRunsLoop;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
-import dev.baton.query.coordination.CallerRunsLoop;
 import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.ShardExecutor;
 import dev.baton.query.limits.MemoryBudget;

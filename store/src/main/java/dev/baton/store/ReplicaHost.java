@@ -1,5 +1,7 @@
 package dev.baton.store;
 
+import dev.baton.common.CallerRunsLoop;
+import dev.baton.common.EventLoop;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -29,7 +31,8 @@ public final class ReplicaHost implements Shards, Service {
   private static final long HEAP_BYTES_PER_MERGE_THREAD = 512 << 20;
   private static final long STOP_TIMEOUT_MS = 2_000;
 
-  private final ThreadEventLoop loop = new ThreadEventLoop("replica-loop");
+  private final ThreadEventLoop timers = new ThreadEventLoop("replica-loop");
+  private final EventLoop loop = new CallerRunsLoop(timers);
   private final List<ExecutorService> pools = new ArrayList<>();
   private final ReplicaSet replicas;
 
@@ -82,7 +85,7 @@ public final class ReplicaHost implements Shards, Service {
   @Override
   public void close() {
     awaitWithTimeout(replicas.stopReplicas());
-    loop.close();
+    timers.close();
     awaitWithTimeout(
         CompletableFuture.runAsync(
             () -> pools.forEach(ExecutorService::close), Thread::startVirtualThread));

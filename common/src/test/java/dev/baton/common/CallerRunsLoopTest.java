@@ -1,8 +1,7 @@
-package dev.baton.query.coordination;
+package dev.baton.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,13 @@
-package dev.baton.query.coordination;
+package dev.baton.common;
 
-import dev.baton.common.Cancellable;
-import dev.baton.common.EventLoop;
-import dev.baton.common.FatalErrors;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * An event loop whose tasks run one at a time on the threads that submit them, which saves a query
- * two thread wake-ups. Only timers use the thread of {@code timers}. Tasks must be short, and must
- * not block. Thread-safe.
+ * An event loop whose tasks run one at a time on the threads that submit them, which saves a thread
+ * wake-up for each. Only timers use the thread of {@code timers}. Tasks must be short, and must not
+ * block. Thread-safe.
  */
 public final class CallerRunsLoop implements EventLoop {
   /** A caller is usually a network thread, so it passes a longer queue to the timers' thread. */
