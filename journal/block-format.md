@@ -46,3 +46,26 @@ changes too.
 
 At 100 events a block has 124 bytes per event against a goal of 110, and a build is above the goal of 1.4 µs even in the quietest run. A batch of one event
 costs 6.5 µs and 1,400 bytes, because it repeats every field name; a merge brings it to 128 bytes.
+
+## Merging one column at a time
+
+At 2 million events/s, flushes and merges were 64% of a query node, and zstd alone 20%. The merger kept all columns decoded, about 12 MB, and
+worked per row even on constant columns. The figures below are CPU ns per event on one thread: medians of 19 alternating passes over 250,000 events in one JVM, on a busy
+machine. `fleet` is 5 s of one partition's blocks at a time. Two such runs of the same code differed by up to 18%.
+
+| Change | Merge, `uniform` | Merge, `fleet` | Log bytes, `uniform` | Log bytes, `fleet` | Row group bytes, `uniform` |
+| --- | --- | --- | --- | --- | --- |
+| Before | 692 | 712 | 125.1 | 123.6 | 108.4 |
+| One column at a time; runs stay runs; small dictionaries of large groups uncompressed. The time includes a faster `SliceTable`. | 524 | 453 | 125.1 | 123.8 | 110.8 |
+| [Standard names as indexes](small-batches.md) | Timed with the row above | | 120.2 | 119.5 | 110.8 |
+| `DigitCodec` | 369 | 496 | 122.6 | 120.5 | 111.6 |
+| Touching a column's cache lines ahead of its merge; not kept, because the gain is within the noise | 342 | 478 | | | |
+
+We had estimated 400 ns for the second row. Its profile was flat apart from zstd (30%) and interning (18%).
+
+User IDs, tenant IDs, thread names and addresses were compressed at ingest, and then decompressed and compressed again by each replica. `DigitCodec` stores any dictionary
+of one prefix followed by digits in four bits per digit. Encoding a request fell from 2,624 to 2,239 ns in `uniform`, and from 3,367 to 3,149 in `fleet`; a second variant with the same
+encoder gave 2,391 and 3,328. We expected smaller blocks, but the remaining shared text is now too short for a frame. In `fleet` the change is about neutral, because
+larger batches already had frames that a merge copies. Data without such values gains nothing.
+
+On a running node a merge takes about 500 ns, not 369: its input is seconds old and no longer in any cache.

@@ -67,3 +67,32 @@ delays a coordinator's first query by 300 ms and later ones not at all. A respon
 - Property tests: `contains`, `starts-with` and `ends-with` saw the double `1.0` as `1` and `-0.0` as `0`, unlike the export. Numbers were
   normalized for set membership before every test, the text tests included.
 - Review: a coordinator held all nodes' partial results outside the query's memory limit.
+
+## The gaps to ClickHouse
+
+CPU ms of the scan thread, one run for each column, on a busy machine.
+
+| Query | New row groups and readers | And the filter changes | And two passes for sums |
+| --- | --- | --- | --- |
+| Errors by service | 50 | 50 | |
+| One service by route | 33 | 24 | |
+| Trace by ID | 15 | 15 | |
+| URL contains | 728 | 840 | |
+| Top users by total duration | 2,005 | | 1,022 |
+
+- **Row groups and readers.** Reading a dataset name decompressed the text that all medium dictionaries share; in a large group they are now uncompressed.
+  A Bloom filter has pages of 2 KiB with their own checksums. Chunks are read into a buffer that stays in the cache, and narrow integers are unpacked four to a load.
+  These were not timed apart; the earlier figures are in [query-engine.md](query-engine.md).
+- **Filters** test whole runs of a dataset, mark ranges without a branch, and select rows from bit masks. Marking and selecting fell from 31% of the first query's profile to 8%,
+  but the second run's machine was slower, so its time does not show that. A word-wise substring search took 18% of its query's profile, against about 20% before: no real gain.
+- **Sums.** The first pass adds `ceil(256 * value)`, and zero for a negative value, which bounds each group's sum even if hashes collide. The second pass computes twice the limit of candidates exactly.
+  If the last group of the answer does not exceed the best excluded bound, the query runs again in one pass. So sums of mostly negative or tiny values, and ties, are now slower than before.
+
+Two gaps stay. The URL search spends 71% in zstd, on one small frame per batch; compressing them again in the merge would cost more than all queries do. One
+service's query spends 39% reading whole column chunks for a fortieth of their rows. We estimated that checksummed pages would trade those bytes for as many system calls, and did not build them.
+
+## Small queries
+
+A probe query passed between threads about 15 times. Now the coordinator calls its own node directly, runs its callbacks on the calling thread, and merges partial results
+under 8 KiB without the scheduler, and a scan continues in the task that planned it. Together, at 40 queries per second, wake-ups of the threads involved fell from 1,065 to 657 per second. Their CPU
+fell only from 213 to 180 ms per second, on a slower machine: this code runs too rarely to be optimized or to stay in the cache.
