@@ -10,18 +10,19 @@ import java.time.Duration;
  */
 public final class NodeThreads {
   /** Network threads decode nothing, and fewer of them share each wake-up among more messages. */
-  private static final int THREAD_COUNT =
-      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+  private static final int THREAD_COUNT = countThreads(2);
+
+  private static final int INGEST_RPC_THREAD_COUNT = countThreads(8);
 
   private static final Duration INGEST_HTTP_INTERVAL = Duration.ofMillis(8);
   private static final Duration INGEST_RPC_INTERVAL = Duration.ofMillis(3);
 
   private NodeThreads() {}
 
-  /** An ingest node gets one thread, on which its writers run too. */
+  /** An ingest node's writers run on one of these threads too. */
   static NetworkThreads createForRpc(Role role) {
     return role == Role.INGEST
-        ? NetworkThreads.createBatching("log-writer", 1, INGEST_RPC_INTERVAL)
+        ? NetworkThreads.createBatching("log-writer", INGEST_RPC_THREAD_COUNT, INGEST_RPC_INTERVAL)
         : new NetworkThreads(THREAD_COUNT);
   }
 
@@ -30,5 +31,9 @@ public final class NodeThreads {
     return role == Role.INGEST
         ? NetworkThreads.createBatching("http", THREAD_COUNT, INGEST_HTTP_INTERVAL)
         : rpcThreads;
+  }
+
+  private static int countThreads(int coresPerThread) {
+    return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), coresPerThread);
   }
 }
