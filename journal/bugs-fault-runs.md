@@ -99,3 +99,10 @@ stalled for 3.9 s. A follower now ignores the votes of the leader that it has lo
 After a pause, a node counted no silence for a third of the pause's length, up to 10 s, although it was ready and a first standby.
 One zone resumed after 23 s, another was killed 4 s later, and acks stalled for 5.1 s. The grace period now ends for each
 partition when its writer answers a heartbeat that was sent after the pause (`TakeoverTest`).
+
+## The loss of one ingest node made another refuse batches (`experiments/writer-stalls`)
+
+With six ingest nodes and windows at 82% of their memory, one node was frozen. The other in its zone became a standby of
+every partition, and the copies used up the memory of its own writers. Its partitions stalled until the frozen node returned: 6.8,
+6.9 and 7.0 s in three rounds. A second standby now drops its copy first (`WindowBudget`, `DeduplicationTest`), and the same phase's
+longest acks were 267, 67 and 56 ms. Such a standby replays the log if it has to take over.

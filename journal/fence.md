@@ -75,3 +75,11 @@ ack in each of three rounds, in ms:
 | Also no competing standbys, and paced rebalancing | 500 | 84, 128, 83 | 122, 58, 50 | 1,780, 1,476, 1,582 | 99, 32, 94 |
 
 In the round of 3,661 ms, ZooKeeper was unavailable for about 2 s.
+
+With the metadata gateway, on an idle 8-core machine and with 72,000 IDs per window, the freezes stalled for 1,359, 1,219 and
+1,156 ms. That run had six ingest nodes, of which one was frozen with the leader's controller and log servers.
+
+## Not done
+
+A writer that answers heartbeats keeps its partitions, however slow its appends are. Moving partitions by latency would shift an
+overload from node to node, and we had no run at peak load in which to test a rule against that.
