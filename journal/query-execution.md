@@ -96,3 +96,8 @@ service's query spends 39% reading whole column chunks for a fortieth of their r
 A probe query passed between threads about 15 times. Now the coordinator calls its own node directly, runs its callbacks on the calling thread, and merges partial results
 under 8 KiB without the scheduler, and a scan continues in the task that planned it. Together, at 40 queries per second, wake-ups of the threads involved fell from 1,065 to 657 per second. Their CPU
 fell only from 213 to 180 ms per second, on a slower machine: this code runs too rarely to be optimized or to stay in the cache.
+
+## Scan threads
+
+When query nodes shrank from four cores to three, half of the cores meant one scan thread instead of two, and the worst-window query p99 of `fleet` rose from 0.3–0.5 s to 0.7–1.2 s.
+That thread was mostly under 20% busy, so we read it as the service time of the largest queries and not as queueing. Scans now get three quarters of the cores.

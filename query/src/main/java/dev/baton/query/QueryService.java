@@ -29,7 +29,7 @@ public final class QueryService implements Service {
 
   private final ThreadEventLoop loop = new ThreadEventLoop("query-coordinator");
   private final QueryScheduler scheduler =
-      new QueryScheduler(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+      new QueryScheduler(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
   private final QueryAdmission admission = new QueryAdmission();
 
   private final KeyAuthenticator authenticator;
