@@ -10,7 +10,7 @@ would have to be tiny for 30,000 environments and yet admit one 64 MiB request. 
 bytes arrive, not by `Content-Length`, so a slow client holds little.
 
 **CPU.** Decoding on the network threads would save a thread wake-up, about 3% of a node's CPU in the
-profile of a fleet run. We did not build it: heartbeats share those threads, so an overload would cause
+profile of a fleet run. We did not build it: heartbeats then shared those threads, so an overload would cause
 takeovers. Encoder threads take requests from a `FairQueue`.
 
 - The first queue charged by body size. A few kilobytes of zstd can take half a second to refuse, so

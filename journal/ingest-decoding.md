@@ -26,7 +26,25 @@ What did not help:
   probes. We guessed that sparse tables caused the cache misses, but tables that start 4 or 8 times
   smaller changed nothing (115, 120 and 117 µs). This gap remains.
 
-In a running node the path is no longer the main cost. On an otherwise idle machine at 320,000 events/s,
-ingest nodes took 11.6 µs per event, against 3.7 for this path alone. A request passes between threads
-about seven times on its way to the log and back. On a saturated machine, where those threads seldom
-sleep, the same nodes took 8.0 µs, of which 5.0 were the encoder threads'.
+## Fast paths
+
+Once [thread wake-ups](ingest-threads.md) were batched, parsing was the largest part of a node. We loaded
+the variants into one JVM and alternated them every 500 events, on the workloads' own bodies. Each cell is
+the change in the time from body to block, against the row before. The noise is about 3%, and all
+variants produced blocks of equal size.
+
+| Change | `uniform` | `fleet` JSON | Kept |
+| --- | --- | --- | --- |
+| Intern strings a column at a time, after parsing 128 rows | -1% | -3% | No |
+| Read an OTLP attribute under 128 bytes at fixed offsets, and varints without a loop | -6% | | Yes |
+| Hash, compare and copy strings up to 16 bytes as two words | -3% | -5% | Yes |
+| Keep each name's first 32 bytes as words, and each field's column in its state | -1% | -2% | Yes |
+| Skip a JSON name that equals the predicted one, without scanning it | | -7% | Yes |
+| Parse hexadecimal IDs eight digits at a time | -1% | +1% | No |
+| Compare slices under 8 bytes as one word | -2% | +3% | No |
+| One check for "same type, no scope, first put" | +3% | -1% | No |
+
+Side by side in a running cluster, the encoder threads took 4.4 µs before, 4.0 with the next five
+changes, and 4.1 with the first as well. We had expected most from the first, guessing that branch
+mispredictions and cache misses across 20 dictionaries dominate. The profile is now flat, at about 60 ns
+per field in a running node. These machines expose no performance counters to say more.
