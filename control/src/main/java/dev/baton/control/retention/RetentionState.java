@@ -24,7 +24,6 @@ record RetentionState(
     List<ConsumerProgress> consumers,
     RecoveryStarts recoveryStarts,
     ClusterSnapshot snapshot) {
-  private static final List<String> JOB_NAMES = List.of("alerts", "slos");
 
   static RetentionState loadFrom(MetadataStore metadata, ClusterSnapshot snapshot) {
     Versioned<Retention> retention =
@@ -55,7 +54,7 @@ record RetentionState(
           ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, "(not placed)"), start);
     }
     if (!placement.jobNodes().isEmpty()) {
-      JOB_NAMES.forEach(job ->
+      ConsumerProgress.JOB_NAMES.forEach(job ->
           checkpoints.put(ConsumerProgress.formatKey(ConsumerProgress.Kind.JOB, job), start));
     }
     for (ConsumerProgress consumer : consumers) {

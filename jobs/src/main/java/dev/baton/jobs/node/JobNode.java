@@ -81,7 +81,7 @@ public final class JobNode implements Service {
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionWorker worker : workers) {
       PartitionWorker.Counted counted = worker.counted();
-      for (String job : JobRegistrations.JOB_NAMES) {
+      for (String job : ConsumerProgress.JOB_NAMES) {
         statuses.add(
             new PartitionStatus.Reading(
                 worker.partition(),

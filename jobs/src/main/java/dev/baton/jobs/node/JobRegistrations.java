@@ -17,14 +17,13 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 final class JobRegistrations {
-  static final List<String> JOB_NAMES = List.of("alerts", "slos");
 
   private final List<ConsumerRegistration> registrations;
   private final List<Integer> partitions;
 
   JobRegistrations(MetadataStore metadata, ClusterSettings settings) {
     registrations =
-        JOB_NAMES.stream()
+        ConsumerProgress.JOB_NAMES.stream()
             .map(name -> new ConsumerRegistration(metadata, ConsumerProgress.Kind.JOB, name))
             .toList();
     partitions = IntStream.range(0, settings.totalPartitionCount()).boxed().toList();

@@ -1,5 +1,6 @@
 package dev.baton.metadata.registry;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -9,6 +10,9 @@ import java.util.Map;
  * @param name a replica's node name, a job's name, or the name that a user chose
  */
 public record ConsumerProgress(Kind kind, String name, Map<Integer, PartitionProgress> partitions) {
+  /** The names of the consumers of kind {@link Kind#JOB}. */
+  public static final List<String> JOB_NAMES = List.of("alerts", "slos");
+
   /** Who consumes. */
   public enum Kind {
     REPLICA,
