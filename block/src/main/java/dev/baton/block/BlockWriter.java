@@ -18,7 +18,9 @@ final class BlockWriter {
 
   private static final int WIDE_COLUMN_COUNT = 80;
 
-  /** Less text does not repay the fixed cost of a zstd frame, so smaller dictionaries share one. */
+  /**
+   * Less text does not justify the fixed cost of a zstd frame, so smaller dictionaries share one.
+   */
   private static final int MIN_FRAME_BYTES = 2048;
 
   /** Most filters and breakdowns use smaller dictionaries, which stay uncompressed. */

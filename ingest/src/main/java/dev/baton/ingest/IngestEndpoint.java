@@ -38,7 +38,7 @@ final class IngestEndpoint implements StreamingHandler {
 
   /**
    * A large request's own encoding extends its timeout by up to this. The total must stay below the
-   * one minute of slack in the deduplication window.
+   * one minute of margin in the deduplication window.
    */
   private static final long MAX_ENCODING_EXTENSION_MS = 30_000;
 

@@ -19,7 +19,7 @@ final class ByteWriter {
     size = 0;
   }
 
-  /** Makes room for {@code byteCount} more bytes. No other method grows the buffer. */
+  /** Reserves space for {@code byteCount} more bytes. No other method grows the buffer. */
   void reserveBytes(int byteCount) {
     if (size + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * (size + byteCount));

@@ -57,8 +57,8 @@ final class EventDraft {
     int[] codes =
         percentile < 2 ? SERVER_ERROR_CODES : percentile < 8 ? CLIENT_ERROR_CODES : SUCCESS_CODES;
     statusCode = codes[random.nextInt(codes.length)];
-    // An odd duration never equals a rule's threshold, and an odd time makes the batch
-    // self-identifying.
+    // An odd duration never equals a rule's threshold, and an odd
+    // time makes the batch self-identifying.
     durationUs =
         Math.min(
                 MAX_DURATION_US,

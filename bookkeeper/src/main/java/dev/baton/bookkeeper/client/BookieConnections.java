@@ -277,8 +277,8 @@ public final class BookieConnections implements Service {
         .setAddEntryTimeout(APPEND_TIMEOUT_MS / 1_000)
         .setAddEntryQuorumTimeout(APPEND_TIMEOUT_MS / 1_000)
         .setTimeoutMonitorIntervalSec(1);
-    // A new connection works as soon as a network partition heals; an old one waits for a
-    // retransmission.
+    // A new connection works as soon as a network partition heals;
+    // an old one waits for a retransmission.
     configuration.setProperty("clientTcpUserTimeoutMillis", APPEND_TIMEOUT_MS);
     // The default rate limiter blocks the calling thread.
     return configuration.setThrottleValue(0);

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Judges a log cluster by its list of bookies and by what each reports. */
+/** Checks a log cluster by its list of bookies and by what each reports. */
 final class BookieHealth {
 
   private static final long LOW_SPACE_BYTES = 2L << 30;

@@ -45,8 +45,8 @@ final class BookieMonitor {
   }
 
   private void pollBookie(LogServerSettings.Server server) {
-    // Composing contains the exception that a closing client may throw, which would be fatal on
-    // this loop.
+    // Composing contains the exception that a closing client may
+    // throw, which would be fatal on this loop.
     CompletableFuture.completedFuture(server.name())
         .thenCompose(connections::readStatus)
         .whenComplete((status, failure) -> {

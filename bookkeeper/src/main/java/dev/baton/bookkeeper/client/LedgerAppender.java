@@ -74,8 +74,8 @@ final class LedgerAppender implements SegmentAppender {
             : CompletableFuture.failedFuture(failure);
     write.whenCompleteAsync(
         (offset, cause) -> {
-          // BookKeeper checks its timeout periodically, so it can confirm an append after a long
-          // pause.
+          // BookKeeper checks its timeout periodically, so it can
+          // confirm an append after a long pause.
           if (failure == null
               && (cause != null || ThreadEventLoop.readMonotonicMs() > deadlineMs)) {
             failure =

@@ -21,8 +21,7 @@ final class SendWindow {
   private long bytesInFlight;
 
   /**
-   * Runs {@code sender}, which must not block, once there is room. It must lead to {@link
-   * #releaseBytes}.
+   * Runs {@code sender}, which must not block, once it fits. It must lead to {@link #releaseBytes}.
    */
   synchronized void submitAppend(int sizeBytes, Runnable sender) {
     waiting.add(new Append(sizeBytes, sender));

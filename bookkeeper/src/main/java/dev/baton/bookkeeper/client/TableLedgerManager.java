@@ -135,8 +135,8 @@ final class TableLedgerManager implements LedgerManager {
             .withCustomMetadata(toCustomMetadata(ledger))
             .newEnsembleEntry(0, toEnsemble(ledger));
     if (ledger.trimOffset() > 0) {
-      // Recovery starts no lower than the last fragment, so it cannot take a trimmed entry for the
-      // end.
+      // Recovery starts no lower than the last fragment, so it
+      // cannot take a trimmed entry for the end.
       builder.newEnsembleEntry(ledger.trimOffset(), toEnsemble(ledger));
     }
     return switch (ledger.state()) {

@@ -30,7 +30,9 @@ import org.apache.bookkeeper.stats.StatsLogger;
  * other.
  */
 public final class ZonePlacement implements EnsemblePlacementPolicy {
-  /** Deals partitions over each zone's bookies, and over the zones if there are more than three. */
+  /**
+   * Spreads partitions over each zone's bookies, and over the zones if there are more than three.
+   */
   static List<String> chooseBookies(
       int partition, List<LogServerSettings.Server> servers, Predicate<String> isWritable) {
     SortedMap<String, List<String>> bookiesByZone = new TreeMap<>();

@@ -22,15 +22,15 @@ final class BookieSettings {
         .setBookiePort(settings.findServer(node.self().name()).endpoint().port());
     configuration.setNettyMaxFrameSizeBytes(BookieConnections.MAX_FRAME_BYTES);
     PeerSecurity.configureServer(configuration, node.cluster().credentials());
-    // Adds and high-priority reads, those at the tail, only copy memory. They run on the network
-    // thread.
+    // Adds and high-priority reads, those at the tail, only copy
+    // memory. They run on the network thread.
     configuration
         .setServerNumIOThreads(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))
         .setNumAddWorkerThreads(0)
         .setNumHighPriorityWorkerThreads(0)
         .setNumReadWorkerThreads(DISK_READ_THREAD_COUNT);
-    // Throttling would block a read thread, and the other clients that share it, on a frozen
-    // client.
+    // Throttling would block a read thread, and the other clients
+    // that share it, on a frozen client.
     return configuration.setReadWorkerThreadsThrottlingEnabled(false);
   }
 }

@@ -22,7 +22,7 @@ public final class DiskSpace {
     this.reserveBytes = reserveBytes;
   }
 
-  /** Reserves room for the appends in flight, to compact, and to recover ledgers. */
+  /** Reserves space for the appends in flight, to compact, and to recover ledgers. */
   public static DiskSpace ofDirectory(Path directory) {
     File file = directory.toFile();
     return new DiskSpace(file::getUsableSpace, Math.min(file.getTotalSpace() / 4, 384 << 20));

@@ -23,7 +23,7 @@ import java.util.TreeMap;
  * disk it needs both to have kept theirs. One thread at a time may change it.
  */
 final class DiskTrust {
-  /** An operator creates this file in the data directory to go on without the missing disks. */
+  /** An operator creates this file in the data directory to continue without the missing disks. */
   static final String OVERRIDE_FILE = "accept-data-loss";
 
   /** An empty file. No tool that copies files can keep its inode number and change time. */

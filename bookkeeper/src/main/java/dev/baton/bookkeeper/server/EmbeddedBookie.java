@@ -132,7 +132,9 @@ final class EmbeddedBookie implements Service {
         repairer.getIncompleteLedgerCount());
   }
 
-  /** Returns whether it has made up for its downtime, so that the next bookie may be restarted. */
+  /**
+   * Returns whether it has the entries that it missed, so that the next bookie may be restarted.
+   */
   boolean hasCaughtUp() {
     return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && disk.isIntact();
   }

@@ -10,7 +10,8 @@ final class JournalFile {
   private static final double MAX_SPARSE_SHARE = 0.3;
 
   /**
-   * Most files die within a snapshot interval, so the more there is to copy, the longer it waits.
+   * Most files expire within a snapshot interval, so the more there is to copy, the longer it
+   * waits.
    */
   private static final long COMPACTION_DELAY_MS_PER_PERCENT = 10_000;
 

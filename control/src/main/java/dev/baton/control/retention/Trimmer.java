@@ -114,8 +114,8 @@ public final class Trimmer {
                       retention.startOf(partition).position(),
                       state.recoveryStarts().getPosition(partition)));
           if (partitionsInProgress.add(partition)) {
-            // A failure is retried in the next round, and a log cluster that is down delays no
-            // other.
+            // A failure is retried in the next round, and a log
+            // cluster that is down delays no other.
             discardBelow(route, limit, state.consumers())
                 .whenComplete((_, failure) -> finishPartition(partition, failure));
           }

@@ -101,8 +101,8 @@ final class StateFollower {
     if (state != null) {
       freshAsOfMs = result.freshAsOfMs();
       jobClockOffsetMs = Math.max(jobClockOffsetMs, state.getHorizon().timeMs() - nowMs);
-      // A horizon's time bounds the times of later events, so no rule applies before the first
-      // tick.
+      // A horizon's time bounds the times of later events, so no
+      // rule applies before the first tick.
       if (state.getHorizon().timeMs() > 0) {
         horizonsByReadTimeMs.put(nowMs, state.getHorizon());
       }

@@ -140,8 +140,8 @@ public final class JobState {
     if (commit.previousId() != prefix.lastCommitId()) {
       return;
     }
-    // Whatever the writer's clock says, an event belongs neither to an evaluated window nor to the
-    // future.
+    // Whatever the writer's clock says, an event belongs neither to
+    // an evaluated window nor to the future.
     long minSecond = prefix.horizon().timeMs() / 1000;
     long nowSecond = timeMs / 1000;
     Deltas.decodeDeltas(

@@ -96,7 +96,7 @@ public final class PartitionWorker implements Service {
   }
 
   /**
-   * Completes with the commit to append, if there is one. A commit whose verdict is unknown is
+   * Completes with the commit to append, if there is one. A commit whose outcome is unknown is
    * repeated.
    *
    * @param prefix the partition's counted prefix in this node's copy of the state
@@ -174,8 +174,8 @@ public final class PartitionWorker implements Service {
       return;
     }
     if (accumulator.isFull()) {
-      // The random delay gives all waiting workers the same chance of the budget that a commit
-      // releases.
+      // The random delay gives all waiting workers the same chance
+      // of the budget that a commit releases.
       loop.schedule(1 + random.nextLong(READ_INTERVAL_MS), () -> readNext(source));
       return;
     }
@@ -197,8 +197,8 @@ public final class PartitionWorker implements Service {
     List<LoggedBatch> added = addBatches(result.batches());
     accumulator.encodeTallies();
     if (added.size() < result.batches().size()) {
-      // The rest is read again, because retaining it for every partition would take too much
-      // memory.
+      // The rest is read again, because retaining it for every
+      // partition would take too much memory.
       added.forEach(this::advanceCheckpoint);
       result.boundaries().stream()
           .filter(boundary -> boundary.epoch() < checkpoint.position().epoch())

@@ -78,8 +78,8 @@ public final class ClientSettings {
   }
 
   KafkaConsumer<byte[], byte[]> createConsumer() {
-    // Reads are of offsets that exist. A fetch that waited at a partition's end would delay the
-    // others.
+    // Reads are of offsets that exist. A fetch that waited at a
+    // partition's end would delay the others.
     return createClient(
         properties ->
             new KafkaConsumer<>(

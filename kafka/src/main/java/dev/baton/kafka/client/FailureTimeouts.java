@@ -23,13 +23,13 @@ public final class FailureTimeouts {
                   Map.entry("controller.quorum.election.backoff.max.ms", 250),
                   Map.entry("controller.quorum.request.timeout.ms", 300),
                   Map.entry("controller.socket.timeout.ms", 500),
-                  // Its records end a controller's long poll of 500 ms before the request times
-                  // out.
+                  // Its records end a controller's long poll of 500 ms
+                  // before the request times out.
                   Map.entry("metadata.max.idle.interval.ms", 100),
                   Map.entry("replica.fetch.backoff.ms", 100),
                   Map.entry("replica.fetch.wait.max.ms", 100),
-                  // Acks also wait for a returning broker that is not in sync, if it was within
-                  // this time.
+                  // Acks also wait for a returning broker that is not in
+                  // sync, if it was within this time.
                   Map.entry("replica.lag.time.max.ms", 1_500))));
 
   private FailureTimeouts() {}

@@ -70,8 +70,8 @@ public final class EmbeddedBroker implements Service {
                 node.dataDirectory().resolve("kafka"),
                 node.cluster().credentials()),
             new Uuid(clusterId.getMostSignificantBits(), clusterId.getLeastSignificantBits()));
-    // It has Kafka's metadata again, and is outside every in-sync set until it has that partition's
-    // data.
+    // It has Kafka's metadata again, and is outside every in-sync
+    // set until it has that partition's data.
     counter.markRestored();
     node.health()
         .addReadinessCheck(() ->

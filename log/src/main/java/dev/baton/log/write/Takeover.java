@@ -45,7 +45,7 @@ public final class Takeover {
    * Completes with the route's new current segment, and with {@code state} at the end of its
    * predecessor.
    *
-   * @param isStillNeeded has the last word before the fence, given the current segment
+   * @param isStillNeeded is the last check before the fence, given the current segment
    */
   public static CompletableFuture<OpenSegment> takeOverPartition(
       WriterContext context,

@@ -40,7 +40,7 @@ final class BenchCommand implements Callable<Integer> {
   private static final int UNIFORM_RATE_PER_CORE = 10_000;
   private static final int MIXED_RATE_PER_CORE = 4_000;
 
-  /** Three log copies with their journals, and two replicas with room to merge. */
+  /** Three log copies with their journals, and two replicas with space to merge. */
   private static final int DISK_BYTES_PER_EVENT = 1200;
 
   private static final int EXPORT_BUDGET = 200_000;

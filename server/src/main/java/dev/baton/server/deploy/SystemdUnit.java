@@ -52,13 +52,13 @@ public final class SystemdUnit {
 
   private static String selectRoleOptions(Role role) {
     return switch (role) {
-      // A failover runs code that is still cold, where profiling and C2 take more CPU than they
-      // save.
+      // A failover runs code that is still cold, where profiling
+      // and C2 take more CPU than they save.
       case CONTROLLER -> " -XX:TieredStopAtLevel=1";
       // No request waits for a job node. Short pauses would promote its buffers when it is behind.
       case JOB -> " -XX:MaxGCPauseMillis=400";
-      // A restarted node gets its full load at once, and C2 competes with it. Warm code is 4%
-      // slower.
+      // A restarted node gets its full load at once, and C2
+      // competes with it. Warm code is 4% slower.
       case INGEST -> " -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=6";
       case LOG, QUERY -> "";
     };

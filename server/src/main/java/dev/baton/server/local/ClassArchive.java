@@ -74,8 +74,8 @@ public final class ClassArchive {
           "-Xshare:dump",
           "-XX:SharedClassListFile=" + classList,
           "-XX:SharedArchiveFile=" + output)) {
-        // A JVM does not verify the archive's checksum, so a power loss must not leave it
-        // incomplete.
+        // A JVM does not verify the archive's checksum, so a power
+        // loss must not leave it incomplete.
         try (FileChannel file = FileChannel.open(output)) {
           file.force(true);
         }

@@ -20,13 +20,13 @@ public final class LocalJvmOptions {
       List.of(
           // Only Linux has huge pages.
           "-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages",
-          // These two prevent the full collections that a growing metaspace or code cache would
-          // start.
+          // These two prevent the full collections that a growing
+          // metaspace or code cache would start.
           "-XX:MetaspaceSize=256m", "-XX:ReservedCodeCacheSize=240m");
 
   /**
    * For a JVM that mostly waits for sockets and timers, where the optimizing compiler does not
-   * repay its cost.
+   * justify its cost.
    */
   private static final List<String> LIGHT_LOAD_OPTIONS =
       List.of(

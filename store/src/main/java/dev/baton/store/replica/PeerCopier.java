@@ -43,8 +43,8 @@ final class PeerCopier {
     } while (!tryCopyFiles(peer, source.files()));
     List<FileInfo> localFiles =
         source.files().stream().map(file -> requireNonNull(copies.get(file))).toList();
-    // A commit that fails may still take effect, so the files are no longer this object's to
-    // delete.
+    // A commit that fails may still take effect, so the files are
+    // no longer this object's to delete.
     copies.clear();
     files.replaceFiles(source.progress(), source.lastAppendTimeMs(), localFiles);
     if (source.checkpoint().sequence() > 0) {

@@ -92,8 +92,8 @@ class BacklogIT {
       long eventCount = overload.getCounts().eventCount() - firstCount;
       long ackDurationNs = System.nanoTime() - ackStartNs;
       overload.waitForAnswers();
-      // The slower stage sets the rate: replicas that catch up apply events faster than any were
-      // acked.
+      // The slower stage sets the rate: replicas that catch up
+      // apply events faster than any were acked.
       long rate =
           (long) (eventCount * 1e9 / Math.max(ackDurationNs, System.nanoTime() - answerStartNs));
       cluster.logStep("the saturated rate is " + rate + " events/s");

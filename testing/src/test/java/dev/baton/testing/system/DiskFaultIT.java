@@ -46,8 +46,8 @@ class DiskFaultIT {
     snapshotRunningNode("controller-1");
     switches.waitUntilMidSwitch();
 
-    // Only controllers 1 and 2 store this environment. Then 1 forgets it, and could form a majority
-    // with 3.
+    // Only controllers 1 and 2 store this environment. Then 1
+    // forgets it, and could form a majority with 3.
     nodes.killNodes(List.of("controller-3"));
     TestEnvironment environment = cluster.admin().createEnvironment("stored-twice", List.of(0));
     switches.waitUntilMidSwitch();
@@ -96,8 +96,8 @@ class DiskFaultIT {
     Deadline.after(EXPOSURE_TIME).sleepUntilExpired();
     restartAllAndEndOutage();
 
-    // No original copy is left after this, so each server must have regained its copies before it
-    // was ready.
+    // No original copy is left after this, so each server must have
+    // regained its copies before it was ready.
     for (int number = 1; number <= 3; number++) {
       replaceWithEmptyDisks(listLogServers(number));
     }

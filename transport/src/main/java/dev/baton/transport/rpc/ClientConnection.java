@@ -150,8 +150,8 @@ final class ClientConnection extends FrameHandler {
     ChannelFuture connected =
         NetworkThreads.createClientBootstrap(loop)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            // Closing discards unsent requests, which the kernel would otherwise deliver minutes
-            // later.
+            // Closing discards unsent requests, which the kernel would
+            // otherwise deliver minutes later.
             .option(ChannelOption.SO_LINGER, 0)
             .handler(
                 new ChannelInitializer<>() {

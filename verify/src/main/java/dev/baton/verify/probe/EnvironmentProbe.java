@@ -170,8 +170,8 @@ public final class EnvironmentProbe {
                       position.partition(),
                       TimeUnit.NANOSECONDS.toMillis(ackedNs - sentNs)));
     }
-    // Slot i is replaced with probability 2^-(i+1), so the candidates' ages span all orders of
-    // magnitude.
+    // Slot i is replaced with probability 2^-(i+1), so the
+    // candidates' ages span all orders of magnitude.
     resendCandidates.put(Long.numberOfTrailingZeros(ThreadLocalRandom.current().nextLong()), batch);
     if (isQueryDue.getAndSet(false)) {
       startIfPermitted(queryPermit, () -> queries.measureFreshness(position, ackedNs));
