@@ -12,7 +12,7 @@ record KafkaClients(
     Admin admin = settings.createAdmin();
     return new KafkaClients(
         admin,
-        new ProducerPool(settings),
+        new ProducerPool(settings::createProducer),
         new RangeFetcher(settings.createConsumer()),
         new DiskReserve(() -> BrokerDisk.describeDisks(admin, topic)));
   }

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -23,15 +23,16 @@ final class ProducerPool implements Service {
   private static final int PRODUCER_COUNT =
       Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 2, 8);
 
-  private record Member(Producer<byte[], byte[]> producer, AtomicBoolean hasSucceeded) {}
-
-  private final ClientSettings settings;
-  private final Map<Integer, Member> members = new HashMap<>();
+  private final LongFunction<Producer<byte[], byte[]>> factory;
+  private final Map<Integer, Producer<byte[], byte[]>> producers = new HashMap<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
   private boolean isClosed;
 
-  ProducerPool(ClientSettings settings) {
-    this.settings = settings;
+  /**
+   * @param factory creates a producer with the given buffer size in bytes
+   */
+  ProducerPool(LongFunction<Producer<byte[], byte[]>> factory) {
+    this.factory = factory;
   }
 
   /** Returns the indexes of the producers in rotation. */
@@ -43,32 +44,29 @@ final class ProducerPool implements Service {
    * Completes with the record's offset. Blocks while the producer lacks metadata or buffer space.
    */
   CompletableFuture<Long> sendRecord(int producerIndex, ProducerRecord<byte[], byte[]> record) {
-    Member member = getMember(producerIndex);
+    Producer<byte[], byte[]> producer = getProducer(producerIndex);
     CompletableFuture<Long> offset = new CompletableFuture<>();
     Consumer<Exception> failSend =
         failure -> {
-          // A producer whose first authentication fails never asks for its producer ID again.
-          if (!member.hasSucceeded().get()) {
-            discardMember(producerIndex, member);
-          }
+          // A producer does not recover from every failure. After a timeout, it may use wrong
+          // sequence
+          // numbers for the partition; after a failed authentication, it never gets a producer ID.
+          discardProducer(producerIndex, producer);
           offset.completeExceptionally(failure);
         };
     try {
-      member
-          .producer()
-          .send(
-              record,
-              (stored, failure) -> {
-                if (failure == null && stored.hasOffset()) {
-                  member.hasSucceeded().set(true);
-                  offset.complete(stored.offset());
-                } else {
-                  failSend.accept(
-                      Objects.requireNonNullElseGet(
-                          failure,
-                          () -> new UnavailableException("the broker reported no offset")));
-                }
-              });
+      producer.send(
+          record,
+          (stored, failure) -> {
+            if (failure == null && stored.hasOffset()) {
+
+              offset.complete(stored.offset());
+            } else {
+              failSend.accept(
+                  Objects.requireNonNullElseGet(
+                      failure, () -> new UnavailableException("the broker reported no offset")));
+            }
+          });
     } catch (KafkaException | IllegalStateException e) {
       failSend.accept(e);
     }
@@ -77,30 +75,26 @@ final class ProducerPool implements Service {
 
   @Override
   public void close() {
-    List<Member> created;
+    List<Producer<byte[], byte[]>> created;
     synchronized (this) {
       isClosed = true;
-      created = List.copyOf(members.values());
+      created = List.copyOf(producers.values());
     }
-    created.forEach(member -> member.producer().close(Duration.ZERO));
+    created.forEach(producer -> producer.close(Duration.ZERO));
   }
 
-  private synchronized Member getMember(int index) {
+  private synchronized Producer<byte[], byte[]> getProducer(int index) {
     if (isClosed) {
       throw new UnavailableException("the Kafka client is closed");
     }
-    return members.computeIfAbsent(
-        index,
-        _ ->
-            new Member(
-                settings.createProducer(Runtime.getRuntime().maxMemory() / 16 / PRODUCER_COUNT),
-                new AtomicBoolean()));
+    return producers.computeIfAbsent(
+        index, _ -> factory.apply(Runtime.getRuntime().maxMemory() / 16 / PRODUCER_COUNT));
   }
 
-  private void discardMember(int index, Member member) {
+  private void discardProducer(int index, Producer<byte[], byte[]> producer) {
     synchronized (this) {
-      members.remove(index, member);
+      producers.remove(index, producer);
     }
-    Thread.startVirtualThread(() -> member.producer().close(Duration.ZERO));
+    Thread.startVirtualThread(() -> producer.close(Duration.ZERO));
   }
 }
