@@ -46,6 +46,18 @@ and runs of the same code differ by about 15%.
 | Tail polls every 200 ms ([tailing.md](tailing.md)) | 3.8 | 3.6 |
 | Local bookies without the optimizing compiler, and other JVM options | 3.6 | 2.1 |
 
+We then ran ff7795a alternately with a build of it that has the earlier storage, client, bursts and poll interval. Median (worst) of three
+verified runs at 300,000 events/s, in µs per event:
+
+| | Earlier log path | Current |
+| --- | --- | --- |
+| Bookies | 4.1 (4.6) | 1.6 (1.8) |
+| BookKeeper's client in ingest nodes | 0.77 (0.84) | 0.26 (0.31) |
+| Log threads of query and job nodes | 0.68 (0.75) | 0.54 (0.63) |
+| All servers | 15.8 (17.4) | 12.7 (14.0) |
+| Ack p50, ms | 36 (44) | 43 (49) |
+| Ack p99, ms | 81 (295) | 73 (86) |
+
 In `fleet` at 2 million events/s on separate machines, the first three together took the bookies from 5.7 to 2.5 µs (one run each, on
 differently sized bookies).
 

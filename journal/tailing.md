@@ -46,3 +46,10 @@ log for its confirmed end once a second, and gain no freshness.
 
 Polling every 200 ms instead of 100 halves the polls and the reads. In `uniform` at 200,000 events/s, the log threads of three query nodes went from
 92 to 72 ms of CPU a second, and those of two job nodes from 86 to 77. Ack-to-queryable p99 rose from 122 to 206 ms, against a gate of 2 s (one run each).
+
+## Spreading a backlog over the copies
+
+In `fleet`, a job node read slightly too slowly for 25 s, with megabytes queued on its connections to two busy local bookies. Bookies were ranked by
+past latency alone, so all reads went to one copy until their replies showed the queue, and then all went to the next. `ReadLoad` now multiplies a
+bookie's mean time per queued read by the reads in flight there, and another zone must save 120 ms instead of 60. A unit test shows the spreading;
+we did not measure its gain on separate machines by itself.

@@ -9,26 +9,21 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class BookieStates {
   /** A read leaves its zone only if that saves more than this. */
-  private static final double REMOTE_ZONE_PENALTY_MS = 60;
-
-  private static final double SAMPLE_WEIGHT = 0.1;
+  private static final double REMOTE_ZONE_PENALTY_MS = 120;
 
   private record Poll(boolean isLocal, boolean isWritable) {}
 
   private final Map<String, Poll> responsive = new ConcurrentHashMap<>();
-  private final Map<String, Double> averageReadMs = new ConcurrentHashMap<>();
+  private final Map<String, ReadLoad> readLoads = new ConcurrentHashMap<>();
 
-  /** Also halves the bookie's average read latency, so that one that was slow is tried again. */
+  /** Also decays the bookie's estimated read latency. */
   void recordPoll(String bookie, boolean isLocal, boolean isWritable) {
     responsive.put(bookie, new Poll(isLocal, isWritable));
-    averageReadMs.computeIfPresent(bookie, (_, averageMs) -> averageMs / 2);
+    getReadLoad(bookie).decayEstimate();
   }
 
-  void recordRead(String bookie, long latencyMs) {
-    averageReadMs.merge(
-        bookie,
-        SAMPLE_WEIGHT * latencyMs,
-        (averageMs, sampleMs) -> (1 - SAMPLE_WEIGHT) * averageMs + sampleMs);
+  ReadLoad getReadLoad(String bookie) {
+    return readLoads.computeIfAbsent(bookie, _ -> new ReadLoad());
   }
 
   /** Ranks {@code bookie} last until it answers a poll. */
@@ -57,6 +52,6 @@ final class BookieStates {
     Poll poll = responsive.get(bookie);
     return poll == null
         ? Double.POSITIVE_INFINITY
-        : averageReadMs.getOrDefault(bookie, 0.0) + (poll.isLocal() ? 0 : REMOTE_ZONE_PENALTY_MS);
+        : getReadLoad(bookie).estimateLatencyMs() + (poll.isLocal() ? 0 : REMOTE_ZONE_PENALTY_MS);
   }
 }

@@ -65,14 +65,17 @@ final class HedgedReads {
       String bookie = bookies.get(index);
       AtomicBoolean hasMovedOn = new AtomicBoolean();
       long startMs = ThreadEventLoop.readMonotonicMs();
+      ReadLoad load = states.getReadLoad(bookie);
+      int queueLength = load.startRead();
       Cancellable hedge = scheduleHedge(bookie, hasMovedOn);
       // Composing contains the exception of a closing client, which would be fatal on this loop.
       CompletableFuture.completedFuture(bookie)
           .thenCompose(reader)
           .whenComplete((entries, failure) -> {
             hedge.cancel();
+            load.finishRead();
             if (failure == null && !entries.isEmpty()) {
-              states.recordRead(bookie, ThreadEventLoop.readMonotonicMs() - startMs);
+              load.recordLatency(ThreadEventLoop.readMonotonicMs() - startMs, queueLength);
               result.complete(entries);
               return;
             }

@@ -2,6 +2,7 @@ package dev.baton.bookkeeper.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,17 +21,33 @@ class BookieStatesTest {
 
   @Test
   void readsStayInTheZoneDespiteOneSlowRead() {
-    states.recordRead("local", 300);
+    states.getReadLoad("local").recordLatency(300, 1);
     assertThat(states.rankBookies(BOOKIES)).containsExactly("local", "remote", "dead");
   }
 
   @Test
   void readsLeaveASlowBookieAndReturnLater() {
-    IntStream.range(0, 20).forEach(_ -> states.recordRead("local", 200));
+    IntStream.range(0, 20).forEach(_ -> states.getReadLoad("local").recordLatency(200, 1));
     assertThat(states.rankBookies(BOOKIES)).startsWith("remote", "local");
     recordPolls();
     recordPolls();
     assertThat(states.rankBookies(BOOKIES)).startsWith("local");
+  }
+
+  @Test
+  void aLongQueueSpreadsOverBothCopiesBeforeAnyReplyShowsIt() {
+    for (String bookie : BOOKIES) {
+      IntStream.range(0, 200).forEach(_ -> states.getReadLoad(bookie).recordLatency(100, 10));
+    }
+
+    List<String> choices = new ArrayList<>();
+    for (int index = 0; index < 48; index++) {
+      choices.add(states.rankBookies(BOOKIES).getFirst());
+      states.getReadLoad(choices.getLast()).startRead();
+    }
+
+    assertThat(choices.subList(0, 12)).containsOnly("local");
+    assertThat(choices).filteredOn("remote"::equals).hasSize(18);
   }
 
   @Test
