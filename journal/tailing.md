@@ -53,3 +53,6 @@ In `fleet`, a job node read slightly too slowly for 25 s, with megabytes queued 
 past latency alone, so all reads went to one copy until their replies showed the queue, and then all went to the next. `ReadLoad` now multiplies a
 bookie's mean time per queued read by the reads in flight there, and another zone must save 120 ms instead of 60. A unit test shows the spreading;
 we did not measure its gain on separate machines by itself.
+
+The partition that had lagged was the jobs' system partition: at over 2 MB/s, one read of 1 MiB falls behind once it takes about 0.3 s. Its readers
+now ask for 4 MiB.

@@ -17,6 +17,7 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
+import dev.baton.log.segment.SegmentStore;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,7 +60,7 @@ public final class PartitionReader implements PartitionCursor {
 
   /**
    * Opens a reader. One that {@code hasPriority} is scheduled as if at the tail, however far behind
-   * it is.
+   * it is, and makes larger reads.
    */
   public PartitionReader(
       ReaderContext context, int partition, Checkpoint from, boolean hasPriority) {
@@ -187,6 +188,7 @@ public final class PartitionReader implements PartitionCursor {
 
   private void readRecords(Segment segment, long endOffset, boolean isCatchingUp) {
     long fromOffset = prefix.nextOffset();
+    int maxBytes = hasPriority ? SegmentStore.MAX_RECORD_BYTES : ReadScheduler.MAX_READ_BYTES;
     CompletableFuture<SegmentReader> connection = chain.connectTo(segment);
     awaitCall(
         context
@@ -195,8 +197,8 @@ public final class PartitionReader implements PartitionCursor {
                 segment.logCluster(),
                 isCatchingUp,
                 () ->
-                    connection.thenCompose(reader ->
-                        reader.readRecords(fromOffset, endOffset, ReadScheduler.MAX_READ_BYTES))),
+                    connection.thenCompose(
+                        reader -> reader.readRecords(fromOffset, endOffset, maxBytes))),
         records -> records.forEach(record -> applyRecord(segment.id(), record)));
   }
 

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * is counted apart, so that a dead one delays no other. Confined to its loop.
  */
 public final class ReadScheduler {
-  /** The size limit of one read, unless its first record is larger. */
+  /** The size limit of a read without priority, unless its first record is larger. */
   static final int MAX_READ_BYTES = 1 << 20;
 
   static final int MAX_READ_COUNT = 48;
