@@ -93,8 +93,12 @@ final class HttpConnections {
     opened.forEach(pool::release);
   }
 
-  /** Completes {@code reply}. If the caller fails it first, the connection is closed. */
-  void sendRequest(IngestRequest request, CompletableFuture<IngestReply> reply) {
+  /**
+   * Completes {@code reply}. If the caller fails it first, the connection is closed. {@code
+   * onConnection} runs when the wait for a free connection ends.
+   */
+  void sendRequest(
+      IngestRequest request, CompletableFuture<IngestReply> reply, Runnable onConnection) {
     Future<Channel> acquired = pool.acquire();
     acquired.addListener(_ -> {
       if (!acquired.isSuccess()) {
@@ -102,6 +106,7 @@ final class HttpConnections {
       } else if (reply.isDone()) {
         pool.release(acquired.getNow());
       } else {
+        onConnection.run();
         writeRequest(acquired.getNow(), request, reply);
       }
     });

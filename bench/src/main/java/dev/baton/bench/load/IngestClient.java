@@ -22,10 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class IngestClient {
-  /** The default of the OpenTelemetry SDKs. */
-  private static final long ATTEMPT_TIMEOUT_SECONDS = 10;
 
   /**
    * The pool suffices up to this mean ack latency. Beyond it requests queue, and their latency
@@ -80,19 +75,15 @@ final class IngestClient {
   CompletableFuture<IngestReply> sendRequest(ClusterFile.Node node, IngestRequest request) {
     Connections connections = requireNonNull(connectionsByNode.get(node.name()));
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    ScheduledFuture<?> timeout =
-        group.schedule(
-            () -> reply.completeExceptionally(new TimeoutException()),
-            ATTEMPT_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS);
-    reply.whenComplete((_, _) -> timeout.cancel(false));
+    AttemptTimer timer = new AttemptTimer(group, reply);
+    timer.restartTimer();
     if (request.batch().format() == WireFormat.OTLP_GRPC) {
       connections
           .grpc()
           .get(ThreadLocalRandom.current().nextInt(connections.grpc().size()))
           .sendRequest(request, reply);
     } else {
-      connections.http().sendRequest(request, reply);
+      connections.http().sendRequest(request, reply, timer::restartTimer);
     }
     return reply;
   }
