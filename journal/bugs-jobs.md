@@ -68,3 +68,14 @@ We attribute the collector's share to the 50 ms pause target: G1 shrank the youn
 Job nodes now have a target of 400 ms and the budget above, and the controller gives a node that is not ready no partitions while
 another is ready. In a later run, on a machine without contention, collection took 2.7% and the live heap stayed at 160 MB.
 The original conditions were not repeated.
+
+## The system partition outran its reader
+
+Found in `fleet` at 2 million events/s: job lag was 6 to 12.6 s for 45 s, while the job nodes were nearly idle. We first suspected
+the new budget. But one node's copy of the state was 10 s stale, and took 18 s to catch up even without any data partition.
+
+Ticks were about 400 KB, 2.1 MB/s in all. A reader has one read of 1 MiB in flight, which held one or two ticks, and that node's bookies
+were congested. The node then made it worse by becoming ready at 10 s of staleness, and took its partitions back.
+
+Records are now compressed with zstd, which `experiments/job-cost` measures as 0.87 MB/s instead of 2.12, for about 1% of a core.
+A stale node is ready again only within 2.5 s of the log's end.

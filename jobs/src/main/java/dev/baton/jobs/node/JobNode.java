@@ -31,6 +31,11 @@ public final class JobNode implements Service {
   private static final long RECOVERY_DELAY_MS = 1_000;
   private static final long MAX_STALENESS_MS = 10_000;
 
+  /**
+   * A stale node is ready again, and so gets partitions, only when it could commit them promptly.
+   */
+  private static final long CAUGHT_UP_STALENESS_MS = 2_500;
+
   private final JobContext context;
   private final EventLoop loop;
   private final JobRegistrations registrations;
@@ -38,6 +43,7 @@ public final class JobNode implements Service {
   private boolean isClosed;
   private volatile List<PartitionWorker> workers = List.of();
   private volatile long freshAsOfMs = ReadResult.NEVER_FRESH;
+  private volatile boolean isCatchingUp;
   private volatile String lastFailure = "";
 
   public JobNode(JobContext context) {
@@ -69,7 +75,7 @@ public final class JobNode implements Service {
 
   /** Returns the reasons why the node is not ready. */
   public List<String> listProblems() {
-    return isStale()
+    return isStale() || isCatchingUp
         ? List.of(
             "the job state has not caught up with the system partition"
                 + (lastFailure.isEmpty() ? "" : "; last failure: " + lastFailure))
@@ -115,6 +121,12 @@ public final class JobNode implements Service {
 
   private boolean isStale() {
     return loop.monotonicMs() - freshAsOfMs > MAX_STALENESS_MS;
+  }
+
+  private void updateFreshness(long timeMs) {
+    isCatchingUp =
+        (isCatchingUp || isStale()) && loop.monotonicMs() - timeMs > CAUGHT_UP_STALENESS_MS;
+    freshAsOfMs = timeMs;
   }
 
   private void startSession() {
@@ -177,7 +189,7 @@ public final class JobNode implements Service {
           result -> {
             if (equals(session)) {
               follower.applyRead(result, loop.monotonicMs());
-              freshAsOfMs = follower.freshAsOfMs();
+              updateFreshness(follower.freshAsOfMs());
               readNext();
             }
           },

@@ -3,14 +3,16 @@ package dev.baton.jobs.state;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
-import com.github.luben.zstd.ZstdInputStream;
-import com.github.luben.zstd.ZstdOutputStream;
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.log.Position;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ public final class JobCodec {
 
   /** Returns the payloads of the batches that hold {@code record}, to be appended in order. */
   public static List<byte[]> encodePayloads(JobRecord record, RandomGenerator random) {
-    byte[] encoded = encodeRecord(record);
+    byte[] encoded = encodeValue(record);
     int count = Math.ceilDiv(encoded.length, FRAGMENT_BYTES);
     if (count == 1) {
       return List.of(FORMAT.wrapPayload(encoded));
@@ -46,47 +48,47 @@ public final class JobCodec {
       JobRecord fragment =
           new JobRecord.Fragment(
               recordId, record instanceof JobRecord.Snapshot, index, count, bytes);
-      payloads.add(FORMAT.wrapPayload(encodeRecord(fragment)));
+      payloads.add(FORMAT.wrapPayload(encodeValue(fragment)));
     }
     return payloads;
   }
 
   static JobRecord decodeFragments(List<byte[]> fragments) {
-    try (SequenceInputStream input =
+    return decodeValue(
         new SequenceInputStream(
-            Collections.enumeration(fragments.stream().map(ByteArrayInputStream::new).toList()))) {
-      return MAPPER.readValue(input, JobRecord.class);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+            Collections.enumeration(fragments.stream().map(ByteArrayInputStream::new).toList())),
+        JobRecord.class);
   }
 
   public static JobRecord decodeRecord(byte[] payload, Position position) {
-    return Json.parse(
-        MAPPER, FORMAT.unwrapPayload(payload, "the job record at " + position), JobRecord.class);
+    return decodeValue(
+        new ByteArrayInputStream(FORMAT.unwrapPayload(payload, "the job record at " + position)),
+        JobRecord.class);
   }
 
   public static byte[] encodeSnapshot(JobState.Snapshot snapshot) {
+    return encodeValue(snapshot);
+  }
+
+  public static JobState.Snapshot decodeSnapshot(byte[] bytes) {
+    return decodeValue(new ByteArrayInputStream(bytes), JobState.Snapshot.class);
+  }
+
+  private static byte[] encodeValue(Object value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ZstdOutputStream output = new ZstdOutputStream(bytes, 1)) {
-      MAPPER.writeValue(output, snapshot);
+    try (ZstdOutputStreamNoFinalizer output =
+        new ZstdOutputStreamNoFinalizer(bytes, RecyclingBufferPool.INSTANCE, 1)) {
+      MAPPER.writeValue(output, value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
   }
 
-  public static JobState.Snapshot decodeSnapshot(byte[] bytes) {
-    try (ZstdInputStream input = new ZstdInputStream(new ByteArrayInputStream(bytes))) {
-      return MAPPER.readValue(input, JobState.Snapshot.class);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static byte[] encodeRecord(JobRecord record) {
-    try {
-      return MAPPER.writeValueAsBytes(record);
+  private static <T> T decodeValue(InputStream compressed, Class<T> type) {
+    try (ZstdInputStreamNoFinalizer input =
+        new ZstdInputStreamNoFinalizer(compressed, RecyclingBufferPool.INSTANCE)) {
+      return MAPPER.readValue(input, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

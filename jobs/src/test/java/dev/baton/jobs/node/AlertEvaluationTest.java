@@ -42,6 +42,19 @@ class AlertEvaluationTest {
   }
 
   @Test
+  void staleNodeIsNotReadyUntilItHasCaughtUp() {
+    putTrigger("{\"op\": \"COUNT\"}", ">=", 100, 10);
+    assertThat(cluster.isReady("job-1")).isTrue();
+    cluster.minReadDelayMs = 12_000;
+    simulation.advanceTime(15_000);
+    cluster.minReadDelayMs = 3_000;
+    assertThat(simulation.advanceUntil(40_000, () -> cluster.isReady("job-1"))).isFalse();
+    assertThat(cluster.readStatus("job-1", "rule")).isPresent();
+    cluster.minReadDelayMs = 0;
+    assertThat(simulation.advanceUntil(10_000, () -> cluster.isReady("job-1"))).isTrue();
+  }
+
+  @Test
   void mergesPercentilesAcrossPartitionsAndSnapshots() {
     putTrigger("{\"op\": \"P50\", \"column\": \"duration_ms\"}", ">", 500, 600);
     cluster.sendEvents(0, Collections.nCopies(30, new Request("api", 200, 10, 1)));

@@ -70,7 +70,7 @@ class LargeRecordTest {
     assertThat(follower.state().getHorizon()).isEqualTo(new Horizon(3, 6_000));
     assertThat(follower.state().listDeliverableNotifications()).hasSize(1);
 
-    JobRecord abandoned = new JobRecord.Deliveries(Map.of("channel", "i".repeat(9 << 20)));
+    JobRecord abandoned = new JobRecord.Deliveries(Map.of("channel", generateLargeText()));
     applyBatch(follower, createBatch(JobCodec.encodePayloads(abandoned, random).getFirst()));
     assertThat(follower.hasPartialRecord()).isTrue();
     applyBatch(follower, createTick(60_000));
@@ -78,13 +78,18 @@ class LargeRecordTest {
     assertThat(follower.hasPartialRecord()).as("the abandoned fragment has expired").isFalse();
   }
 
+  /** Returns text that exceeds a fragment even when it is compressed. */
+  private String generateLargeText() {
+    byte[] bytes = new byte[10 << 20];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
   private Notification createLargeNotification() {
-    byte[] description = new byte[10 << 20];
-    random.nextBytes(description);
     Incident incident =
         new Incident(
             new Incident.Source("prod", "api", "rule", "name", 0),
-            Base64.getEncoder().encodeToString(description),
+            generateLargeText(),
             1,
             1,
             List.of(new Recipient(Recipient.Protocol.WEBHOOK, "http://recipient.test")));

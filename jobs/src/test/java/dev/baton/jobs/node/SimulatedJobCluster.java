@@ -151,6 +151,10 @@ final class SimulatedJobCluster {
         .map(answer -> answer.statuses().get(ruleId));
   }
 
+  boolean isReady(String nodeName) {
+    return nodes.get(nodeName).listProblems().isEmpty();
+  }
+
   void waitUntilActive(String ruleId) {
     assertThat(
             simulation.advanceUntil(
