@@ -102,6 +102,7 @@ loaded data. Doing so unconditionally would turn three damaged disks into a new,
 | `NIOServerCnxn` | An oversized request closes the connection, which the client took for a failover and repeated | Refused with its size |
 | `ClientCnxn.EventThread` | A multi reports its first failed operation as the whole call's code, with all results | As assumed |
 | `DataTree` | Watch events carry their transaction ID | Polls rely on it |
+| `DataTree` | A member that rejoins by snapshot logs "First digest mismatch" while it replays what the snapshot already holds. In the logs that we read, the digests matched again within 20 transactions. | Harmless: the gateway serves only after a barrier |
 | `FastLeaderElection` | A deposed leader that can send but not receive wins again; agreement takes a fixed 200 ms | Its votes are ignored for 700 ms |
 | `Learner` | A follower that connects before the leader listens sleeps 100 ms, and tries five times | 60 ms |
 
