@@ -28,7 +28,9 @@ final class ClickHouseStore implements ColumnStore, SpanRows.RowSink {
   private int columnIndex;
   private int rowCount;
 
-  ClickHouseStore(Path directory, List<SpanRows.TypedColumn> schema) throws IOException {
+  /** {@code codec} is the columns' compression, such as {@code LZ4}. */
+  ClickHouseStore(Path directory, List<SpanRows.TypedColumn> schema, String codec)
+      throws IOException {
     blockFile = Files.createDirectories(directory).resolve("block.native");
     server =
         Processes.startProcess(
@@ -45,7 +47,9 @@ final class ClickHouseStore implements ColumnStore, SpanRows.RowSink {
                     + column.name()
                     + "\" "
                     + formatType(column.type(), "LowCardinality(String)")
-                    + " CODEC(ZSTD(1))")
+                    + " CODEC("
+                    + codec
+                    + ")")
             .collect(
                 Collectors.joining(
                     ", ",

@@ -49,7 +49,7 @@ final class QueryComparison {
   static ColumnStore openStore(String name, Path directory, EventSource events) throws Exception {
     return switch (name) {
       case "baton" -> new BatonStore(directory);
-      case "clickhouse" -> new ClickHouseStore(directory, SpanRows.inferSchema(events));
+      case "clickhouse" -> new ClickHouseStore(directory, SpanRows.inferSchema(events), "ZSTD(1)");
       case "duckdb" -> new DuckDbStore(directory, SpanRows.inferSchema(events));
       default ->
           throw new IllegalArgumentException(

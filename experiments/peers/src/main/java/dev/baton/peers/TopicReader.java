@@ -44,7 +44,8 @@ final class TopicReader {
             .toList()) {
       ColumnStore store =
           isStore
-              ? new ClickHouseStore(Processes.DATA_DIRECTORY.resolve(name + sums.size()), schema)
+              ? new ClickHouseStore(
+                  Processes.DATA_DIRECTORY.resolve(name + sums.size()), schema, "LZ4")
               : null;
       KafkaConsumer<byte[], byte[]> consumer = kafka.createConsumer(name, partitions, 500);
       CompletableFuture<Long> sum = new CompletableFuture<>();
