@@ -11,7 +11,7 @@
 | Fuzzing with 1,500 seeds; 100 had passed | An acked event made its export page unreadable for Jackson | A nested value was stored with an unpaired surrogate escape in a name. Such escapes now become U+FFFD, as in top-level strings. |
 | Review, then a test with a decoder that takes 5 s | A large, compressible request got 503 at every attempt | Its block was small, so it had 4.5 s, its own encoding included. Time running in the large lane now extends the timeout, by at most 30 s so that a resend stays in the deduplication window. Giving it the 20 s timeout would have let a stalled partition hold it that long. |
 | Variants of sample bodies | `NaN` and `Infinity` failed a whole batch | Python's JSON encoder writes them. They are now accepted as field values. |
-| Review | A stalled partition held a block over 4 MiB for 20 s | It had a longer timeout for its transfer. It now has the same 4.5 s, so a 64 MiB incompressible request needs about 1 Gbit/s to the log. |
+| Review | A stalled partition held a block over 4 MiB for 20 s | It had a longer timeout for its transfer. It now has the same 4.5 s, so a 64 MiB incompressible request needs an estimated 1 Gbit/s to the log. |
 | Review against the OTLP specification | A gRPC call with a stalled body got HTTP 408, which clients do not retry | Transport errors ignored the content type. They now carry a gRPC status. |
 | The independent check | A restarted node took 8 s to ack | See [ingest-cold-start.md](ingest-cold-start.md). |
 

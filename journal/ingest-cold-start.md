@@ -37,3 +37,4 @@ generator of sample requests in the product.
 
 Time before the HTTP thread reads a request is still outside the timeout. A node whose HTTP threads
 are saturated answers `/readyz` late as well, so load balancers need a timeout on that check.
+The repeated independent check, with six zone restarts on c234c67, found no such hold.

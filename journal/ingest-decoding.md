@@ -48,3 +48,9 @@ Side by side in a running cluster, the encoder threads took 4.4 µs before, 4.0 
 changes, and 4.1 with the first as well. We had expected most from the first, guessing that branch
 mispredictions and cache misses across 20 dictionaries dominate. The profile is now flat, at about 60 ns
 per field in a running node. These machines expose no performance counters to say more.
+
+`experiments/ingest-cost` afterwards gave higher times than before these changes, because the host was
+busier. Old and new code side by side (one run of six shapes, which includes the block format's changes)
+gave geometric mean ratios of 0.90 for protobuf, 0.92 for Events JSON and MessagePack, and 1.03 for
+OTLP/JSON. Batches of one event became up to 12% slower. With its former warm-up of 1 s, two cells took
+two to three times as long as with 4 s, presumably in code that was being recompiled.

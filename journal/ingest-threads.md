@@ -69,11 +69,11 @@ second, an estimated 0.1 to 0.2 µs, and it would bypass the fair queue.
 
 The writers' thread bounds one process. With its RPC work it took 1.0 µs per event in `fleet` on
 loopback, and 2.1 on machines whose network runs on their own cores. One node with 8 cores' worth of threads
-took 1.2 million `uniform` events/s from clients, while writing a third of them.
+took 1.1 to 1.2 million `uniform` events/s from clients, while writing a third of them.
 
 ## A wrong suspect under overload
 
 With one slow writer node, the HTTP threads of all ingest nodes rose to a full core each. We suspected
-scans over held requests or HTTP/2 streams, but a reproduction's profile showed only the cost of new TLS
-connections. Held requests had filled the load generator's connection pool. Its timeout also ran while a
+scans over held requests or HTTP/2 streams, but a milder reproduction spent 20% of those threads on opening and closing
+connections, and under 4% on HTTP/2 bookkeeping. Held requests had filled the load generator's connection pool. Its timeout also ran while a
 request waited for a connection, so requests expired just after being sent, and each closed its connection.

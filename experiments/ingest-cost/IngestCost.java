@@ -23,7 +23,7 @@ import java.lang.management.ManagementFactory;
 // Prints the CPU time per event from a request body to its block. See README.md.
 
 static final int EVENT_COUNT = 32_768;
-static final long WARM_UP_NS = Long.getLong("warmUpMs", 1_000) * 1_000_000;
+static final long WARM_UP_NS = Long.getLong("warmUpMs", 4_000) * 1_000_000;
 static final long PASS_NS = Long.getLong("passMs", 300) * 1_000_000;
 static final long SEED = System.nanoTime();
 
