@@ -16,7 +16,7 @@ Read: `docs/specification.md` and the `.proto` files of opentelemetry-proto at 0
 | JSON: hexadecimal IDs in either case, 64-bit integers as numbers or strings, integer enums | Agree |
 | A log record with an ID of the wrong length has no trace | **Fixed.** The whole batch got a final 400. |
 | `NO_RECORDED_VALUE` marks a gap in a series | **Fixed.** It was stored as zeros, which lowered `MIN` and `AVG`. The test's reference decoder had the same omission. |
-| A gRPC body that arrives too slowly | It got HTTP 408, which gRPC clients do not retry. Passed to the owner of `transport`. |
+| A gRPC body that arrives too slowly | **Fixed.** It got HTTP 408, which gRPC clients do not retry. |
 
 Differences that remain:
 
@@ -69,11 +69,18 @@ Each of the 15 public failure reports that the project collected has a test: mos
 
 ## The code
 
-Read in full: the HTTP and RPC transport, the block format, the reader, handoff and takeover, the
-switch, retention, the consumer library, and the bookie's new journal.
+Read: the HTTP and RPC transport, the block format, the reader, handoff and takeover, the switch,
+retention, the consumer library, the replicas' life cycle, the job workers, the metadata gateway, and
+the bookie's new journal. Not read: `scan`, most of `query`, and placement.
+
+One draft made a crashed bookie wait for both peers, so a power loss with one zone still down would
+have stopped every takeover. Bookies now tell their own files from restored copies instead. The same
+stall was predicted for two killed bookies under a live writer, but a run showed none.
 
 **A miss:** reading the new block merger found no bug, and minutes later `ReplicaRecoveryIT` showed
 replicas with different strings. For encodings, a comparison on realistic data finds more than reading.
+After the fix, four runs sent about 90,000 events each, with mixed types, sparse fields and batches
+of 1 to 3,000. Their exports and 839 random queries equalled a separate evaluator's results.
 
 The varint writers of `block`, `ingest` and `bench` stay separate. Each is a few lines on a hot path,
 over a buffer with different growth and limits.
