@@ -67,3 +67,31 @@ The same run found a feedback loop. A job node on a starved machine fell behind 
 grew from 0.5 to 1.9 GB, and garbage collection then took 27% of its CPU. Job lag passed 30 s, and the switch took
 54 s. A profiler was attached to that node at the time, which may have started the lag. We ended the run before
 its verification.
+
+## After the bookies stopped being the limit
+
+With [one write per byte](bookie-storage.md) and [fewer wake-ups](ingest-threads.md), an event cost 17 µs instead
+of 25. We moved 12 cores from the bookies and 9 from the query nodes to ingest and the jobs. Each row is one run at
+2 million events/s on 159 cores.
+
+| Commit | Ingest machines | TCP | Result |
+| --- | --- | --- | --- |
+| dce25fe | 9 × 8 cores | BBR | One bookie was unreachable. One writer node's partitions stalled for up to 22 s. The run also caught a bug that returned wrong strings. |
+| dce25fe | 9 × 8 | BBR | All bookies ran, and the same node's partitions stalled for 48 s. |
+| 88cd078 | 18 × 4 | BBR | Nothing lost, but one node's partitions stalled for 23 s. |
+| 5f3c610 | 18 × 4 | CUBIC | Verified; worst ack p99 356 ms, on cold 2-core bookies after the switch. Job lag reached 12.6 s. |
+| bb1141f | 18 × 4 | CUBIC | Verified; worst ack p99 1,638 ms, from three nodes. |
+
+We first blamed the bookies again. The stalled partitions, however, always shared a writer node, whose sockets to
+all bookies were full, with round trips of 100 ms and small congestion windows. So we blamed BBR, and one good
+run with CUBIC seemed to confirm it. The next run refuted it, as an earlier sample should have: with a window of
+four packets the round trip fell to 13 ms and the throughput hardly changed. The queue was our own. On a contended
+host, a machine's virtual network carried only about 50 MB/s outward, whatever its core count. The remedy was more
+and smaller ingest machines.
+
+The product's share of this remains: a writer that answers heartbeats keeps its partitions however slow it is.
+Moving partitions by latency could cascade under a general overload, and we have not built it.
+
+The job lag came from the system partition, whose ticks were too large for one 1 MiB read at a time. A zone loss
+at 5f3c610 held acks for at most 2.5 s, but filled the heaps of the surviving query nodes; that run was not verified.
+A second one at bb1141f was stalled by a slow writer node before the fault.
