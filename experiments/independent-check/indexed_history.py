@@ -58,14 +58,17 @@ class IndexedHistory:
             self.attempts[attempt["batch"]].append(attempt)
             if attempt["status"] == 200 and attempt["position"]:
                 self.acks[attempt["batch"]].append(attempt)
-        self.first_ack_times = {
-            batch_id: min(ack["received"] for ack in acks) for batch_id, acks in self.acks.items()
-        }
+        # The copies of an anonymous batch may be in different partitions, each with its own ack.
+        first_ack_times = collections.defaultdict(dict)
+        for batch_id, acks in self.acks.items():
+            for ack in sorted(acks, key=lambda ack: ack["received"]):
+                partition = parse_position(ack["position"])[0]
+                first_ack_times[partition].setdefault(batch_id, ack["received"])
         self.exports = collections.defaultdict(list)
         for export in records["export"]:
             self.exports[export["environment"], export["partition"]].append(export)
         self.shards = {
-            key: Shard(exports[0]["events"], self.first_ack_times)
+            key: Shard(exports[0]["events"], first_ack_times[key[1]])
             for key, exports in self.exports.items()
         }
         self.answers = [

@@ -16,7 +16,9 @@ def check_completeness(history):
     """A history that lacks a part must not pass for lack of evidence."""
     for error in history.records["error"]:
         yield "recorder-error", error
-    acked = {history.batches[batch_id]["environment"] for batch_id in history.first_ack_times}
+    acked = {
+        history.batches[batch_id]["environment"] for batch_id, acks in history.acks.items() if acks
+    }
     answered = {answer["environment"] for answer in history.answers}
     for name in history.partitions.keys() - (acked & answered):
         yield "incomplete-history", f"{name} has no ack or no answer"

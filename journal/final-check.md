@@ -1,0 +1,93 @@
+# The independent check of the promises
+
+The checker is a model that wrote none of the servers and none of their fixes. It wrote
+[`experiments/independent-check`](../experiments/independent-check/README.md) from the API documentation, after reading
+`baton verify` for gaps, and changed only `verify` in the product. All figures are our own.
+
+## What is promised, and what checks it
+
+| Promise | Source | `baton verify` | Second checker |
+| --- | --- | --- | --- |
+| An acked event is fsynced in two zones | Promise 1 | By power loss only | By power loss only |
+| It is stored exactly once, also after an abort or a rollback | Promise 1 | Yes | Yes |
+| Its fields, types and time are unchanged | API | Fields, since this check | Yes |
+| It is at or before its `Baton-Position` | API | Yes | Yes |
+| A resend is stored once, through any node and epoch, for 15 minutes | API | Key and time; 10 minutes | Also span IDs; as long as the history |
+| A reused key with another body, or an equal body without identity, is a new batch | API | No | Yes |
+| Nothing of a request that got a 400 is stored | API | No | Yes |
+| Acceptance order without gaps; whole batches | Promise 2 | Yes | Yes |
+| Two identical replicas, in different zones | Replicas | Not the zones | Yes |
+| An answer is that of the prefix in its `coverage`; `min_positions` and `min_coverage` are obeyed | Promise 3, API | Yes | Yes |
+| An ack is queryable within 10 s, or 60 s during a switch | Promise 3 | Yes | Yes |
+| An answer has everything acked `staleness_ms` before it; a stale replica causes a 503, also during a switch | API | No | Yes |
+| A partition stalls for at most 5 s, with retryable errors only | Promise 4 | Yes | Yes |
+| A healthy node holds no single request for over 5 s | Promise 4, API | Reported; `baton bench` asserts it | Yes |
+| A consumer has each event once | Promise 5 | Yes, from its first line | Yes, from sequence 0 |
+| Both jobs count each event once | Promise 5 | Final counts | Also no overcount at any sample |
+| The audit is consistent, with nothing pending | Runbook | Consistency | Both |
+| `completed` and `rolled_back` describe every partition; nothing moves after `aborted` (watched for 1 s) | Runbook | No | Yes |
+| A retired cluster can be erased | Runbook | By the faults below | By the faults below |
+| An empty, old or full disk needs no operator | Deployment | By the faults below | By the faults below |
+
+Not checked here: Kafka, 200 ingest processes (see [fault runs](fault-runs.md)), the delivery of notifications,
+calculations other than `COUNT` and `SUM`, replica retention, and resends between 13 and 15 minutes old.
+
+### Gaps in `baton verify`
+
+- It passed a cluster whose exports corrupted strings. Its probes had two integer fields, and it compared other content
+  only among the copies. Probes now have text, double and boolean fields, and are compared with what was sent.
+- When switches follow each other, its freshness bound is always 60 s. We also read its measured maximum.
+- It cannot know that a fault exceeds one zone, so it reports the stalls of a total outage as violations. We compare
+  the time of each listed delay with the fault schedule.
+
+### Does the second checker catch anything?
+
+`check_doctored.py` alters a real, passing history in 35 ways, from a lost batch to a move after an abort.
+The checker named the expected violation in all 35.
+
+## Method
+
+Twenty-four nodes ran on 21 virtual machines with 48 cores. Each of three zones had a controller with a job node, a bookie
+of each of two log clusters, and two query nodes, on 2 cores each, and two ingest nodes on 3 cores each. Clients had two
+machines of 6 cores. Clusters came from `baton deploy`, with 256 partitions, TLS and 20 s of log retention. They ran as
+user `baton` from copied files, with each unit's command and environment; a script took the role of systemd.
+
+Switches ran back and forth in waves of 4, with pauses, aborts and rollbacks, and the first log cluster was retired at the end.
+`baton verify` and the second checker probed every partition throughout. A check is two histories on new clusters:
+
+| History | Load | Faults |
+| --- | --- | --- |
+| Zones | `baton bench --workload fleet --no-switch`, with its queries and 25,000 rules. It verifies a digest of every environment, and every rule's count | The ZooKeeper leader's zone, every 15 to 50 s |
+| Machines | `baton load --workload fleet` at a rate whose `baton consume` output fits a disk | Each role, disks, clocks, delay and loss, power loss, outages |
+
+Afterwards we loaded each controller's files, and compared its ZooKeeper tree digest with the leader's.
+
+## Review of changed fault tests
+
+| Change | Verdict | Outcome |
+| --- | --- | --- |
+| Lower demo load and probe rate on few cores | As strict on 8 cores. On 2 cores the system tests probed every 2 s instead of 0.32 s, so probes hardly overlapped | The system tests have their old rate again. The demo keeps the lower one, and resolves a stall only to within 2 to 5 s on 2 cores |
+| `successor-before-marker` accepted a stuck partition as its failure | Weaker: any patch that blocks a writer fails that liveness invariant | A safety invariant must fail again |
+| Two reordered steps of `KafkaIT` | The earlier order was never committed. In the present one, no handoff ran while a broker rejoined, which is where Kafka stalled | Two steps with a rollback during a rejoin were added |
+| `BacklogIT` at "70% of the peak" | Not so. At 70%, a 30 s backlog takes at least 21 s to ack; it took 10 s, so the load was at most a third of the capacity | It now also calibrates with a drain rate. That is still a lower bound: one run on contended cores calibrated 25,000 events/s and drained at 55,000 |
+
+## Rehearsals
+
+| Commit, history | Result |
+| --- | --- |
+| 465dddc, zones at 200,000 events/s, 11 faults | **Promise 4 broken.** A restarted ingest node reported ready, but held requests for up to 10 s. We blamed its cold JIT compiler; the cause was that it accepted one connection per event loop turn. Partitions stalled for at most 3.9 s |
+| 0cbdb07, machines | **Promise 1 broken.** Exports of small blocks returned header bytes instead of strings, which stopped the recorder. `baton verify` did not notice |
+| dce25fe, machines | Had the same defect, so we ended it before its verdict |
+| c234c67, zones at 200,000, 24 faults | Passed, with a longest stall of 3.8 s. The load ended before the last four faults |
+| 6f13ea9, machines | Passed, after the correction of the checker below |
+
+The second checker was wrong twice:
+
+- It measured stalls of 14 and 21 s where `baton verify` saw under 0.5 s and 9 s. With a thread per request, over a thousand woke
+  at once after a freeze, and its machine was busy while the servers were idle. With asyncio the two checkers agree.
+- It reported a wrong order in the environment that spans partitions. Three attempts of a body without identity were, correctly,
+  three batches in three partitions, and it applied the first one's ack time to all. The record shows that the copy
+  in question was acked only after the batch that precedes it was sent. Ack times are now kept by partition, and the same record was checked again.
+
+ZooKeeper logs `First digest mismatch` when a former leader rejoins. Whenever we compared the trees afterwards they were equal, so
+we infer that it comes from replaying transactions onto a fuzzy snapshot.
