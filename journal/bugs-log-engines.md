@@ -9,6 +9,10 @@
 | `BookieSecurityTest` | No TLS connection succeeded. | The STARTTLS reply was encrypted, and the bookie expects authentication before the handshake ends. | `MutualTls` handles both. |
 | `WipedBrokerTest` | A stopping broker outlived its timeout. | Without a controller quorum, `KafkaRaftServer` waits five minutes. | `KafkaServer` passes a timeout of 3 s. |
 | A local cluster | BookKeeper logged at INFO, past the logging configuration. | Kafka's broker needs Log4j, which BookKeeper prefers to SLF4J. Its logger casts to Log4j Core, so no bridge works. | `log4j2.properties`. |
+| Network cuts on separate machines | Kafka's acks stopped for up to 19.7 s after a heal. | A leader waits for an unfenced replica that was in sync within the last 30 s. | `replica.lag.time.max.ms=1500`; see `kafka-stalls.md`. |
+| The same | A few partitions stalled for 7.7 to 9.1 s, some 20 s after a heal. | A producer whose batches had expired sent wrong sequence numbers. | `ProducerPool` replaces a producer after any failed send. |
+| Kafka's source; `ScramClusterTest` | After one failed authentication, a node never appended again. | `Sender` drops its request for a producer ID. | The same. |
+| Kafka's source; `KafkaContractTest` | A record that had been corrupt stayed unreadable after its repair. | The consumer keeps the response and its exception. | `RangeFetcher` drops its assignment. |
 
 Two more came from reading BookKeeper's source, and have tests in `SlicedLedgerStorageTest`. A flush that fails and is retried lets
 the journal go while entries are only in memory. And the journal has no checksums, so a power loss can replay a torn entry over a good one.

@@ -1,6 +1,6 @@
 # Kafka engine
 
-`kafka-fence.md` covers the fence and the topic layout.
+`kafka-fence.md` covers the fence and the topic layout. `kafka-stalls.md` continues the first two sections, and has the causes that they lack.
 
 ## Group commit
 
@@ -36,13 +36,34 @@ brokers, acks stalled for up to 16.6 s, and they stayed slow for over a minute. 
 | Shipped | 4 | 2.1 to 3.4 s | At most 3.3 s. In the two cuts that we traced, the broker rejoined 12 s after the heal. |
 | `socket.connection.setup.timeout` of 1 to 2 s, `replica.socket.timeout.ms=2000` | 8 | 2.5 to 4.9 s | 6.6 to 14.9 s in five. The broker rejoined within 2 s. |
 
-So the guess was wrong, and those settings are not shipped; they do expose a fault of the same shape. Nothing was lost in any of these runs. Each long stall began
+So the guess was wrong, and those settings were not shipped then; they do expose a fault of the same shape. Nothing was lost in any of these runs. Each long stall began
 when the controller unfenced the returning broker, which it does without waiting for that broker's metadata to be current. In the one that we traced,
 the broker's fetchers needed 10 s to reach their new partitions on one leader, without any error, and acks resumed once that leader's in-sync sets had grown.
-The cause is still unknown. Next we would take thread dumps of both brokers in that interval, and try restarting a broker that was cut off before it rejoins.
+`kafka-stalls.md` explains both, and similar timeouts are shipped now.
 
 ## A wiped broker
 
 When no replica is eligible, Kafka's controller elects the last known leader even with unclean election off (`PartitionChangeBuilder`), and a wiped
 static voter votes at once. So the launcher uses the bookies' disk counter, and keeps a stale node down until two other controllers have all metadata and
 two other replicas of each partition are in sync. The cost: after a crash of all brokers plus a wipe, partitions may wait for an operator.
+
+## First comparison with BookKeeper
+
+This predates the bookies' own journal and the changes of `kafka-stalls.md`, and was not repeated.
+
+`experiments/log-engines/run` drives 255 segments with 13 KB batches and one reader each. Three servers, three controllers and the client
+shared one 8-core AMD EPYC virtual machine and one disk, without TLS. Each cell is the median and the worst of three alternating runs of 10 s.
+
+| Measure | BookKeeper | Kafka |
+| --- | --- | --- |
+| Ack p50 at 13 MB/s, ms | 4 / 5 | 345 / 475 |
+| Ack p99 at 13 MB/s, ms | 22 / 24 | 696 / 861 |
+| Ack p99 at 26 MB/s, ms | 27 / 28 | 747 / 908 |
+| Server cores at 26 MB/s | 1.5 / 1.7 | 2.7 / 2.8 |
+| Longest ack, one server frozen, ms | 29 / 32 | 2,658 / 2,754 |
+| Longest ack, one server killed, ms | 34 / 35 | 2,537 / 2,590 |
+| Longest read, one server frozen, ms | 171 / 175 | 2,279 / 2,301 |
+| 85 takeovers at once, one server frozen, ms | 521 / 555 | 931 / 1,164 |
+
+Neither engine's peak throughput was measured. In single runs on a shared 32-core machine, three bookies carried 130 MB/s (about one million
+events/s) with a p99 of 67 ms, and three brokers 39 MB/s with 487 ms.
