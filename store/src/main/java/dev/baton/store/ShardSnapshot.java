@@ -6,6 +6,8 @@ import dev.baton.log.Checkpoint;
 /**
  * An immutable prefix of one partition. Its files stay readable until it is closed. Thread-safe.
  * Reads of it and of its blocks may block on the disk, and may throw {@link CorruptDataException}.
+ * They throw {@code UnavailableException} once the node has had to free the snapshot's batches in
+ * memory.
  */
 public interface ShardSnapshot extends AutoCloseable {
   /** Returns the end of the prefix. */

@@ -194,6 +194,7 @@ final class LogTailer {
     Tail remaining = tail.removePrefix(flushed);
     tail = remaining;
     context.budget().addBufferedBytes(-flushed.heapBytes());
+    context.snapshots().recordFlush(flushed.heapBytes());
     startDueWork();
   }
 

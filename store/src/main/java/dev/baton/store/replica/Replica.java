@@ -111,7 +111,7 @@ final class Replica {
                       + files.partition()
                       + (isPlaced ? " has not caught up" : " has moved")));
     }
-    return new ReplicaSnapshot(tail, files);
+    return new ReplicaSnapshot(tail, files, context.snapshots());
   }
 
   boolean hasReached(Position end) {

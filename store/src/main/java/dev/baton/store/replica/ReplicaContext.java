@@ -8,6 +8,7 @@ record ReplicaContext(
     ReplicaRuntime runtime,
     PartitionedLog log,
     ReadBudget budget,
+    OpenSnapshots snapshots,
     ProgressPublisher publisher,
     Peers peers,
     ReplicaMetrics metrics) {

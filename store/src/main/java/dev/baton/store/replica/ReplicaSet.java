@@ -58,6 +58,7 @@ public final class ReplicaSet implements Shards {
             runtime,
             log,
             new ReadBudget(loop, runtime.bufferBytes()),
+            new OpenSnapshots(runtime.bufferBytes()),
             new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
             new Peers(node),
             new ReplicaMetrics(node.cluster().meters()));

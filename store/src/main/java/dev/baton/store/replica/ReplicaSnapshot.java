@@ -1,8 +1,11 @@
 package dev.baton.store.replica;
 
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
+import dev.baton.store.RowAddresses;
 import dev.baton.store.ShardSnapshot;
 import dev.baton.store.StoredBlock;
 import dev.baton.store.file.BlockFilter;
@@ -16,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,15 +28,21 @@ final class ReplicaSnapshot implements ShardSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSnapshot.class);
 
   private final ShardFiles shard;
-  private final Tail tail;
+  private final OpenSnapshots openSnapshots;
+  private final Checkpoint tailEnd;
+  private final long freshAsOfMs;
   private final FileSet files;
   private final Checkpoint committed;
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile @Nullable Tail retainedTail;
 
   /** Batches leave the tail only after their commit, so files acquired after it leave no gap. */
-  ReplicaSnapshot(Tail tail, ShardFiles shard) {
+  ReplicaSnapshot(Tail tail, ShardFiles shard, OpenSnapshots openSnapshots) {
     this.shard = shard;
-    this.tail = tail;
+    this.openSnapshots = openSnapshots;
+    this.retainedTail = tail;
+    this.tailEnd = tail.checkpoint();
+    this.freshAsOfMs = tail.freshAsOfMs();
     this.files = shard.acquireFiles();
     this.committed = files.manifest().checkpoint();
     if (committed.sequence() < tail.firstSequence()) {
@@ -40,18 +50,17 @@ final class ReplicaSnapshot implements ShardSnapshot {
       throw new UnavailableException(
           "the replica of partition " + shard.partition() + " was just rebuilt");
     }
+    openSnapshots.addSnapshot(this);
   }
 
   @Override
   public Checkpoint checkpoint() {
-    return committed.position().compareTo(tail.checkpoint().position()) > 0
-        ? committed
-        : tail.checkpoint();
+    return committed.position().compareTo(tailEnd.position()) > 0 ? committed : tailEnd;
   }
 
   @Override
   public long freshAsOfMs() {
-    return tail.freshAsOfMs();
+    return freshAsOfMs;
   }
 
   @Override
@@ -75,21 +84,53 @@ final class ReplicaSnapshot implements ShardSnapshot {
   @Override
   public void close() {
     if (!isClosed.getAndSet(true)) {
+      openSnapshots.removeSnapshot(this);
+      releaseTail();
       files.close();
     }
   }
 
-  private List<LogBlock> listUnflushedBlocks(BlockFilter filter) {
-    List<LogBlock> matching = new ArrayList<>();
+  /** Makes every later read that needs a batch in memory fail as unavailable. */
+  void releaseTail() {
+    retainedTail = null;
+  }
+
+  private Tail getTail() {
+    Tail tail = retainedTail;
+    if (tail == null) {
+      throw new UnavailableException(
+          "the query ran so long that its snapshot of partition " + shard.partition() + " expired");
+    }
+    return tail;
+  }
+
+  private List<StoredBlock> listUnflushedBlocks(BlockFilter filter) {
+    Tail tail = getTail();
+    List<StoredBlock> matching = new ArrayList<>();
     for (int i = 0; i < tail.blockCount(); i++) {
       LogBlock block = tail.blocks()[i];
       if (block.environmentId() == filter.environmentId()
           && block.endSequence() > committed.sequence()
           && filter.isMatch(block)) {
-        matching.add(block);
+        matching.add(new UnflushedBlock(this, i, block.header(), block.endSequence()));
       }
     }
     return matching;
+  }
+
+  /** Refers to a batch only through the snapshot, so that {@link #releaseTail} frees it. */
+  private record UnflushedBlock(
+      ReplicaSnapshot snapshot, int index, BlockHeader header, long endSequence)
+      implements StoredBlock {
+    @Override
+    public Block openBlock() {
+      return snapshot.getTail().blocks()[index].openBlock();
+    }
+
+    @Override
+    public RowAddresses readAddresses() {
+      return snapshot.getTail().blocks()[index].readAddresses();
+    }
   }
 
   /** Reads one file's index at a time, and then the batches in memory. */

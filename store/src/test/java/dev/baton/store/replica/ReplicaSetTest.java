@@ -17,6 +17,7 @@ import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.store.ReplicaSettings;
 import dev.baton.store.RowAddresses;
 import dev.baton.store.ShardSnapshot;
+import dev.baton.store.StoredBlock;
 import dev.baton.store.TestCluster;
 import dev.baton.store.TestEvents;
 import dev.baton.store.file.ShardFiles;
@@ -100,6 +101,25 @@ class ReplicaSetTest {
     }
     assertThat(node.disk.openFileCount()).isZero();
     assertThat(node.disk.listFiles(0)).containsExactly("manifest");
+  }
+
+  @Test
+  void expiresASnapshotThatWouldKeepFlushedBatchesInMemory() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendBatches(1, 1, 500);
+    try (ShardSnapshot snapshot = node.replicas().acquireSnapshot(0)) {
+      StoredBlock unflushed =
+          snapshot.listBlocks(ENVIRONMENT, 0, Long.MIN_VALUE, Long.MAX_VALUE).iterator().next();
+      simulation.advanceTime(20_000);
+      assertThat(unflushed.openBlock().rowCount()).isEqualTo(1);
+
+      appendBatches(200, 1, 500);
+
+      assertThatThrownBy(unflushed::openBlock).isInstanceOf(UnavailableException.class);
+      assertThatThrownBy(() -> TestEvents.readEvents(snapshot, ENVIRONMENT))
+          .hasMessageContaining("expired");
+    }
+    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
   }
 
   @Test
