@@ -106,3 +106,10 @@ With six ingest nodes and windows at 82% of their memory, one node was frozen. T
 every partition, and the copies used up the memory of its own writers. Its partitions stalled until the frozen node returned: 6.8,
 6.9 and 7.0 s in three rounds. A second standby now drops its copy first (`WindowBudget`, `DeduplicationTest`), and the same phase's
 longest acks were 267, 67 and 56 ms. Such a standby replays the log if it has to take over.
+
+## Slow queries filled the heap
+
+At 2 million events/s with a zone killed, the surviving query nodes' live heap grew by 70 MB/s, their
+read rate. A snapshot retained its replica's whole tail, outside the read budget, until its scan ended,
+and scans were short of CPU. That cause is inferred from the rate and the code, not from a heap dump.
+Snapshots now expire after a quarter of the heap has been flushed (`OpenSnapshots`).

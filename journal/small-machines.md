@@ -51,7 +51,7 @@ Rejected:
 | Thresholds 3 or 7 times lower | 138 and 136 against 132 |
 | `nice -n 5` for query and job nodes | 142 against 134, and with 256 partitions 219 against 200; queries were staler |
 | One malloc arena on huge pages | 141 against 144 |
-| Kafka producers on demand (`experiments/small-machines`) | Producer threads 13 to 4 s, but 211 in all against 211 to 228, and no time saved |
+| Kafka producers on demand (adopted later) | Producer threads 13 to 4 s, but 211 in all against 211 to 228, and no time saved |
 | C2 in the nodes on 4 cores | `bench` uniform: 161 against 112 µs/event, ack p99 2,654 against 143 ms |
 
 The options apply below 8 cores. On 4 cores they also took `bench --workload uniform` from 135 to
