@@ -73,3 +73,32 @@ missed the stop, and a migration that does not copy every event.
 - The stores first had one thread each, which saturates at 50,000 events/s, so a higher rate would have hidden part of their CPU time. They now have a shard per
   partition, and the measurement ends when the readers do. The 50,000 row is from before that change.
 - With followers that fetch every 10 ms, an idle broker used about a quarter of a core. The pipeline uses 50 ms.
+
+## The comparison after the scan changes
+
+This supersedes the first table and its open gaps; [query-execution.md](query-execution.md) has the changes.
+
+`experiments/peers/run QueryComparison` at ff7795a: 10 million spans of 45 fields, one query thread, warm page cache. The engines run each query alternately, and
+their counts must agree. Cells are the median (worst) of three runs' median wall times. The runs had new seeds, and ran side by side on 10 or 11 vCPUs of a busy AMD EPYC machine.
+There are 5,000 tenants, 2 million users and 10 million request IDs. Baton's disk bytes omit its last unflushed batches; a row group takes 111.
+
+| Measure | Baton | ClickHouse 26.7 | DuckDB 2.0 |
+| --- | --- | --- | --- |
+| Ingest from OTLP bytes to merged files, CPU µs/event | 5.0 (5.3) | 14.7 (14.8) | 17.0 (18.0) |
+| Disk bytes per event | 108 (109) | 110 (110) | 154 (154) |
+| **Errors: count and p99 by service**, ms | 52 (53) | 289 (290) | 74 (80) |
+| Count and p99 by service and minute | 281 (306) | 638 (762) | 951 (953) |
+| Heatmap of durations by minute | 202 (230) | 446 (464) | 319 (336) |
+| One service: count and p99 by route | 35 (36) | 19 (23) | 64 (68) |
+| Count where the URL contains a text | 886 (919) | 648 (651) | 657 (701) |
+| Distinct users | 251 (350) | 302 (462) | 281 (324) |
+| Trace by ID | 21 (22) | 25 (29) | 182 (186) |
+| Newest 100 errors | 32 (43) | 266 (325) | 25 (26) |
+| List of datasets | 42 (59) | 159 (188) | 53 (56) |
+| Top 100 of tenant.id by count, with p99 | 349 (402) | 723 (751) | 1,255 (1,317) |
+| Top 100 of user.id by count, with p99 | 730 (776) | 2,844 (2,860) | 4,802 (5,726) |
+| Top 100 of request.id by count, with p99 | 1,168 (1,262) | 9,559 (9,614) | 5,432 (5,783) |
+| Top 100 of user.id by total duration | 1,108 (1,114) | 1,760 (1,905) | 1,640 (1,754) |
+
+The target for the bold row is half of ClickHouse's time. The runs gave 0.16, 0.18 and 0.21. Baton is slower than ClickHouse for one service of 40 (1.8 times)
+and for the URL search (1.4 times). Its heatmap also keeps the bins of percentiles; the peers only count rows by bucket.

@@ -1,6 +1,6 @@
 # Small batches
 
-**Decision:** every request is encoded where it arrives, and logged as it is.
+**Decision:** every request is encoded where it arrives, and logged as it is. Blocks refer to a static dictionary of standard field names.
 
 A block of one event takes 1,516 bytes, against 430 per event for ten and 125 for a hundred, because
 each block repeats its field names and resource. Three quarters of the `fleet` requests give a block
@@ -34,3 +34,22 @@ customers came from another seed but the same catalogue of field names. It would
 distributed, versioned and kept as long as any block needs it, and it would put one customer's strings
 into what decodes another's. Replicas merge small blocks anyway, so the saving would last only as long
 as the log's retention. A fleet of mostly single-event requests would change this result.
+
+## On a running cluster
+
+Most of the trained dictionary's gain was field names. So we added a design without its drawbacks: a fixed list of every attribute of OpenTelemetry's semantic conventions 1.45
+and of the OTLP mapping's fields, which a block stores as indexes. Nothing in it was selected for our generator, though events with other names gain nothing. Offline, a `fleet` block fell from 123.8 to 119.5 bytes per event.
+
+`experiments/block-codec/run-cluster WORKLOAD RATE [PATCH]` at 320e2c4: per event, the median (worst) of three verified runs of 30 s without a switch.
+Four clusters ran at the same time, on 8 vCPUs each of one AMD EPYC machine whose host was contended, and changed cores between rounds. Network bytes are those of
+open loopback connections, without request bodies. Six samples were a third or more too low, probably because connections had closed, and are omitted.
+
+| `fleet`, 100,000/s | CPU, µs | Network bytes | Disk bytes |
+| --- | --- | --- | --- |
+| Encoded on arrival, names as text | 34.8 (37.1) | 965 and 978 | 658 (663) |
+| Encoded on arrival, standard names as indexes (shipped) | 35.2 (37.8) | 920 and 933 | 630 (630) |
+| Small blocks as zstd frames, with those names as the dictionary | 35.4 (39.6) | 915 (927) | 629 (637) |
+| Shipped, and merged at the writer | 35.1 (38.1) | 938 (949) | 634 (647) |
+
+CPU does not separate the designs. The indexes save 4 to 5% of the bytes. zstd with the same names saves at most 1% more, and makes every reader decompress; its ingest role took
+0.3 to 0.7 µs more in each round. Merging at the writer saves nothing, as the replay predicted, though a twentieth of the full rate gives it even less to merge.
