@@ -78,7 +78,8 @@ The cause was CPU: the failover made every process do cold, redundant work at on
 | Slow takeovers outlasted the second standby's delay | 170 fences for 88 takeovers (run 20) | It waits for a first standby that answers; 86 for 86 |
 | Trimming changed routes during takeovers | The two slowest of run 22 had started again | A takeover ignores that change |
 
-On 45 cores the stalls were 6.0 and 4.9 s with the first two fixes, and 2.4 and 3.1 s with the first four.
+On 45 cores the stalls were 6.0 and 4.9 s with the first two fixes, 2.4 and 3.1 s with the first four, and 2.5 s twice
+with all five, on other machines. Other changes to the transport landed between those runs.
 
 Both of our earlier suspects were wrong, at least in these runs. Detection was not slowed: the median standby
 began within 1.0 s even on 45 cores. And the first placement change after a fault moves only jobs.
@@ -99,6 +100,9 @@ stalled for 3.9 s. A follower now ignores the votes of the leader that it has lo
 After a pause, a node counted no silence for a third of the pause's length, up to 10 s, although it was ready and a first standby.
 One zone resumed after 23 s, another was killed 4 s later, and acks stalled for 5.1 s. The grace period now ends for each
 partition when its writer answers a heartbeat that was sent after the pause (`TakeoverTest`).
+
+That fix was incomplete. If the writer dies just before the controller makes the resumed node its first standby again, no heartbeat is
+ever answered, and the second standby now waits for the live first one. `KafkaIT` stalled for 5.4 and 6.0 s. This case is open in ba18947.
 
 ## The loss of one ingest node made another refuse batches (`experiments/writer-stalls`)
 

@@ -115,11 +115,30 @@ debug logging, and the profiler was attached to six processes during the first f
 
 Run 22 kept the time bounds, but `baton verify` reported a failure, and we released the machines before reading its violations.
 That commit had a known bug that corrupted strings in replicas, and was the first whose probes carried strings. We assume that
-was the cause, but cannot show it. The layout was run again on the final code.
+was the cause, but cannot show it. Run 23 repeated it after that bug's fix.
+
+## 200 ingest processes after the fixes
+
+These runs used new machines, and TCP's cubic instead of the machines' default, BBR. Run 23 had debug logging.
+
+| Fault | Run 23: 231bf93, W45, 5,000 events/s | Run 24: 0f305a4, W, 10,000 | Run 25: ba18947, W, 10,000 |
+| --- | --- | --- | --- |
+| Start of the probes, with no ramp | 0.7 | 0.6 | Under 0.5 |
+| Writer frozen for 15 s, across the seal | | 0.9 | 1.1 |
+| Writer frozen until its segments were deleted | | 1.1 (for 123 s) | 1.3 (for 76 s) |
+| Restart of all log servers meanwhile, and both writers' return | | Under 0.5 | Under 0.5 |
+| Zone frozen | 2.5, 2.5 | 2.0, 1.9, 2.6, 2.5 | 2.0, 2.0, 2.8, 1.5 |
+| Zone killed | | 1.4, 1.3, 1.3 | 1.3, 1.7 |
+| That zone's restart | | 1.7, 1.1, 1.0 | 1.1, 1.1 |
+| Switches started; probe events | 4; 221,000 | 12; 798,000 | 8; 525,000 |
+| Verdict | Pass | Pass | Pass |
+
+A separate client read the frozen writers' routes, ledger metadata and each bookie every second. In run 25, the second writer's
+two segments were sealed after 1 s, and gone from the route, the metadata and all three bookies after 24 s. The restarts began
+at 40 s. A restarted bookie served the deleted entries again for a few seconds, until it had collected them. Both of the
+writer's appends were refused as fenced on its return. The seals were takeovers; no writer was frozen at its own marker.
 
 ## Not run
 
-- On cd1d6c6: the single-node, disk and clock faults (last on 86a7af0), a slow disk and 200 ingest
-  processes (16a6b24), and delay, loss and Kafka (19823e3).
-- At all: a slow disk under the ZooKeeper leader, aborts and rollbacks on separate machines, a Kafka
-  cut or freeze on a sound network, and any fault at peak load.
+- With 200 ingest processes: network cuts, power loss, Kafka, full deduplication windows, and more than 10,000 events/s.
+- [final-check.md](final-check.md) lists what the independent check covers with fewer nodes.
