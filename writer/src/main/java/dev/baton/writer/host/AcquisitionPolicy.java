@@ -68,6 +68,10 @@ final class AcquisitionPolicy {
     return candidates.indexOf(nodeName) > 1;
   }
 
+  boolean hasHeardWriter() {
+    return hasHeardWriter;
+  }
+
   boolean isWriterSilent() {
     return silenceMs >= SILENCE_TIMEOUT_MS;
   }

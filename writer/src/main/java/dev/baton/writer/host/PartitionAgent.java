@@ -80,8 +80,9 @@ final class PartitionAgent {
     return state;
   }
 
-  long answeredHeartbeatSentMs() {
-    return answeredHeartbeatSentMs;
+  /** A writer that was never heard needs no grace period, because its log is the evidence. */
+  boolean isInGracePeriod(DetectorClock clock) {
+    return policy.hasHeardWriter() && clock.isInGracePeriod(answeredHeartbeatSentMs);
   }
 
   Ownership getOwnership() {

@@ -96,8 +96,7 @@ public final class WriterNode {
   private void runTick() {
     long nowMs = host.loop().monotonicMs();
     long runningMs = clock.recordTick(nowMs);
-    agents.forEach(agent ->
-        agent.advanceTime(clock.isInGracePeriod(agent.answeredHeartbeatSentMs()) ? 0 : runningMs));
+    agents.forEach(agent -> agent.advanceTime(agent.isInGracePeriod(clock) ? 0 : runningMs));
     if (isStopping) {
       maybeFinishStop(nowMs);
     } else {

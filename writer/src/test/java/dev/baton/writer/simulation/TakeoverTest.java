@@ -113,6 +113,22 @@ class TakeoverTest {
   }
 
   @Test
+  void resumedNodeThatBecomesFirstStandbyOfADeadWriterReplacesIt() {
+    Scenario.runScript(scenario -> {
+      scenario.getProcess("ingest-1").pause(30_000);
+      scenario.cluster.setWriters(Scenario.PARTITION, List.of("ingest-0", "ingest-2"));
+      scenario.simulation.advanceTime(31_000);
+      scenario.getProcess("ingest-0").crash();
+      scenario.sendBatch("ingest-2", 100);
+      scenario.simulation.advanceTime(700);
+
+      scenario.cluster.setWriters(Scenario.PARTITION, scenario.cluster.ingestNames());
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(3_800);
+    });
+  }
+
+  @Test
   void starvedNodesWaitLongerButStillReplaceDeadWriter() {
     Scenario.runScript(scenario -> {
       for (long delayMs = 0; delayMs < 40_000; delayMs += 450) {
