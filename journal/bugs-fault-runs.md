@@ -102,7 +102,8 @@ One zone resumed after 23 s, another was killed 4 s later, and acks stalled for 
 partition when its writer answers a heartbeat that was sent after the pause (`TakeoverTest`).
 
 That fix was incomplete. If the writer dies just before the controller makes the resumed node its first standby again, no heartbeat is
-ever answered, and the second standby now waits for the live first one. `KafkaIT` stalled for 5.4 and 6.0 s. This case is open in ba18947.
+ever answered, and the second standby now waits for the live first one. `KafkaIT` stalled for 5.4 and 6.0 s. Since ecbbfee, a writer that
+was never heard gets no grace period, because its log is the evidence. `TakeoverTest` simulates that sequence.
 
 ## The loss of one ingest node made another refuse batches (`experiments/writer-stalls`)
 

@@ -140,5 +140,5 @@ writer's appends were refused as fenced on its return. The seals were takeovers;
 
 ## Not run
 
-- With 200 ingest processes: network cuts, power loss, Kafka, full deduplication windows, and more than 10,000 events/s.
+- With 200 ingest processes: ecbbfee (the last fix to the grace period), network cuts, power loss, Kafka, full deduplication windows, and more than 10,000 events/s.
 - [final-check.md](final-check.md) lists what the independent check covers with fewer nodes.
