@@ -85,3 +85,17 @@ to inflate; level 6, which stock clients use, has 178 and takes 1.63. So the uni
 
 `uniform` has no queries, but the checker sends 18 a second to measure freshness. With their
 compilation they cost about 1 µs per event at this rate. We left them, and they count as server CPU.
+
+## Results, with all other modules' changes
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `uniform` at 200,000 events/s, µs per event | 28.7 (one run) | 14.8, worst 15.6 (ba18947, on 32 idle vCPUs) |
+| An idle cluster, cores | 0.8 to 1.0 | 0.34 on 2 cores, 0.39 on 32 |
+| The demo on 2 cores, side by side, twice each | 64 and 65 s | 64 and 66 s |
+
+We expected the demo to gain, and it did not: starting 17 JVMs is half of its CPU, and C1 is half
+of that. The system tests were not timed on 2 cores again.
+
+At 100,000 events/s an event still takes 22 µs in seconds 10 to 30 of a new cluster, and 19 in the
+next 20. Of the 19, compilers take 2 and controllers 1.3.
