@@ -80,6 +80,7 @@ Afterwards we loaded each controller's files, and compared its ZooKeeper tree di
 | dce25fe, machines | Had the same defect, so we ended it before its verdict |
 | c234c67, zones at 200,000, 24 faults | Passed, with a longest stall of 3.8 s. The load ended before the last four faults |
 | 6f13ea9, machines | Passed, after the correction of the checker below |
+| ba18947, zones at 220,000, 25 faults | Longest stall 2.5 s, but ended before its verdict: `KafkaIT` had found a stall of 6 s when a zone dies about 1 s after an ingest node resumes. Our schedule had left 4 s there, and missed it. The check restarted on the fix, with that sequence added |
 
 The second checker was wrong twice:
 
