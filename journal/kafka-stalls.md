@@ -69,6 +69,10 @@ fetch all of that node's records.
 At 476aec2, with TCP CUBIC (BBR in most earlier runs): ten zone faults, median stall 2.7 s, worst 3.3 s, three over 3 s. `baton verify` checked 599,018 events and
 found no violation. No cut was mid-switch or one-way, and none hit both leaders at once.
 
+`KafkaIT` (16 partitions) ran on three 7-core machines, with `-XX:ActiveProcessorCount=8` so that it enforces the time bounds. At dc8168d it failed on two
+(5.4 and 6.0 s), because a standby that had just resumed delayed its takeovers. With the fix of ecbbfee, the Kafka target passed 3 of 3 runs and the BookKeeper
+target 6 of 6. The worst stall was 4.7 s.
+
 ## Full disks
 
 A broker halts on any I/O error in its last log directory. If two do, KRaft loses its quorum and nothing can be trimmed. So writers ask the

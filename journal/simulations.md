@@ -17,9 +17,12 @@ starts at a given seed. On one machine, the equivalent is:
 bin/maven -Dquick test -Dtest='*SimulationTest' -Dsimulation.seeds=100000
 ```
 
+Commit ecbbfee then changed three classes of `writer`. With those compiled into the build of ba18947, the log, switch and job simulations passed
+100,000 seeds again. The other two were not repeated.
+
 ## Broken builds
 
-At ba18947, all 11 patches of `experiments/broken-builds` apply, and the test that each names detects it.
+At ba18947, all 11 patches of `experiments/broken-builds` apply, and the test that each names detects it. At ecbbfee we checked only that they apply.
 
 `successor-before-marker` used to pass on a liveness invariant, which any patch that blocks a writer would break. Removing the standby's
 check for a shortened log did not change that. The patch now skips the seeds on which a partition only stays unavailable, and
