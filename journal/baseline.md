@@ -28,3 +28,5 @@ Three alternating series of `uniform`, each on another host, in µs per event:
 No series shows a gain. At 70,000 events/s the cluster uses 3.8 cores, and at 300,000 about 7. So about
 3 cores do not depend on the rate. We suspect compilation in 17 young JVMs, wake-ups and the probes, but
 have not profiled that.
+
+[fixed-costs.md](fixed-costs.md) has the later profile, and `docs/performance.md` compares today's code with the baseline.

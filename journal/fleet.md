@@ -95,3 +95,17 @@ Moving partitions by latency could cascade under a general overload, and we have
 The job lag came from the system partition, whose ticks were too large for one 1 MiB read at a time. A zone loss
 at 5f3c610 held acks for at most 2.5 s, but filled the heaps of the surviving query nodes; that run was not verified.
 A second one at bb1141f was stalled by a slow writer node before the fault.
+
+## The published runs
+
+With 24 ingest machines of 3 cores, none of them replaced, the worst-window ack p99 was 185 ms at f6f0eaf, 212 ms at ba18947, and 257, 167 and
+148 ms at ecbbfee. The baseline, run between them on the same machines, gave 3,064, 233 and 440 ms. So the layout helps the baseline too.
+
+The zone loss at 2 million (ba18947) left the query nodes' heaps under 4.4 of 5.4 GB, with one full collection in all. The two remaining
+zones' ingest machines were saturated.
+
+The first two runs on 78 cores showed no probe stall, but our own timeout ended their verification, as it had before. They are not counted.
+
+`BacklogIT` failed its time bounds once at this commit, without a safety violation. We had pinned two other test clusters to the
+same four cores to which that test confines its servers. Their capacity fell from 178,000 to 138,000 events/s after the calibration,
+so the load was 91% of the peak instead of 70%. The test is unchanged.
