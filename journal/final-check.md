@@ -4,6 +4,8 @@ The checker is a model that wrote none of the servers and none of their fixes. I
 [`experiments/independent-check`](../experiments/independent-check/README.md) from the API documentation, after reading
 `baton verify` for gaps, and changed only `verify` in the product. All figures are our own.
 
+**The check passed on commit ecbbfee**; see [the results](#the-final-check-ecbbfee).
+
 ## What is promised, and what checks it
 
 | Promise | Source | `baton verify` | Second checker |
@@ -92,3 +94,98 @@ The second checker was wrong twice:
 
 ZooKeeper logs `First digest mismatch` when a former leader rejoins. Whenever we compared the trees afterwards they were equal, so
 we infer that it comes from replaying transactions onto a fuzzy snapshot.
+
+## The final check: ecbbfee
+
+Each history ran once, with new seeds, and with CUBIC congestion control (the first four rehearsals had BBR).
+Nothing was lost, duplicated, changed or reordered, no answer or count was wrong, and every error was retryable.
+Every time bound held during every fault of one zone. The controllers' trees equalled the leader's.
+A stall is the longest that any checker's probe waited, in seconds. Each partition got a probe about every 0.3 s in all.
+
+### Zones
+
+220,000 events/s for 675 s: 155 million events verified by digest, and 1.5 million probe events one by one. Switches ended 9 times as
+completed, 5 as aborted and 8 as rolled back. Seeds: 183326971260772 for the load, 2218984427 for the second checker.
+`baton verify`, `baton bench` and the second checker all passed. All 26 faults hit the leader's zone; three fell between two switches.
+
+| | Fault | Switch state, moved partitions | Ack stall | Until queryable |
+| --- | --- | --- | --- | --- |
+| 1 | Cut off, 8 s | running 43 | 2.5 | 6.4 |
+| 2 | Frozen, 35 s | running 146 | 2.4 | 2.2 |
+| 3 | Cut off, 8 s | none | 2.0 | 2.3 |
+| 4 | Killed, 5 s | running 43 | 1.7 | 1.2 |
+| 5 | Outbound cut, 8 s | running 228 | 2.1 | 6.4 |
+| 6 | Frozen, 12 s | running 54 | 1.9 | 2.2 |
+| 7 | Inbound cut, 8 s | none | 2.8 | 6.4 |
+| 8 | Killed, 5 s | running 96 | 1.9 | 1.4 |
+| 9 | Cut off, 3 s | rolling_back 110 | 1.8 | 2.9 |
+| 10 | Frozen, 3 s | running 15 | 1.8 | 2.4 |
+| 11 | Outbound cut, 8 s | running 93 | 1.9 | 6.4 |
+| 12 | Frozen, 8 s | running 35 | 1.6 | 2.3 |
+| 13 | Inbound cut, 8 s | running 138 | 1.9 | 6.4 |
+| 14 | Killed, 5 s | running 15 | 1.6 | 1.0 |
+| 15 | Cut off, 15 s | running 181 | 2.3 | 6.4 |
+| 16 | Frozen, 8 s | running 75 | 1.8 | 2.2 |
+| 17 | Killed, 5 s | rolling_back 5 | 1.8 | 1.2 |
+| 18 | Frozen, 2 s | running 91 | 2.8 | 2.5 |
+| 19 | Frozen, 6 s | running 158 | 1.8 | 2.4 |
+| 20 | Killed, 5 s | rolling_back 38 | 1.8 | 1.2 |
+| 21 | Frozen, 8 s | running 167 | 2.2 | 2.4 |
+| 22 | Frozen, 5 s | running 62 | 1.7 | 2.5 |
+| 23 | Killed, 5 s | none | 1.8 | 2.0 |
+| 24 | Frozen, 8 s | running 203 | 2.5 | 7.5 |
+| 25 | Frozen, 4 s | running 7 | 1.7 | 2.4 |
+| 26 | Frozen, 6 s | rolling_back 83 | 2.2 | 2.4 |
+
+The median stall was 1.9 s and the worst 2.8 s. The rate was set by the query nodes' 8 GiB disks, which became 69% full, and
+is not the cluster's peak: the three machines that we looked at averaged 38 to 50% CPU.
+
+The load generator, unlike the probes, waits 10 s for a frozen or unreachable entry node and obeys `Retry-After`. Its slowest batch took 19.8 s,
+and the latency gates did not hold during the faults. No ready node held one of its batches for over 4.8 s.
+
+### Machines
+
+6,000 events/s for 13 minutes. The consumer's file had 6.2 million lines, with every sequence once, and 1.4 million probe events were
+compared one by one. Switches ended 11 times as completed, 8 as aborted and 10 as rolled back. Seed of the second checker: 2119384161.
+It passed. `baton verify` reported failure, with time bounds only; each of its delays beyond a bound lies in one of the four
+bold faults, which exceed one zone. No fault needed an operator.
+
+| Fault | Ack stall | Until queryable |
+| --- | --- | --- |
+| Disk of 20 operations/s under the ZooKeeper leader, 20 s | 0.1 | 0.2 |
+| The same under a bookie of each log cluster, 15 s | 0.2 | 0.2 |
+| A zone's packets: 60 to 80 ms of delay, 5% lost, 2% duplicated, 15 s | 1.1 | 0.9 |
+| Another zone cut off, 40 s | 1.4 | 3.1 |
+| Power loss on a bookie and a query node | 0.4 | 1.0 |
+| Power loss on the leader's zone | 1.9 | 2.2 |
+| **Power loss on all nodes** | 21.9 | 22.7 |
+| A zone frozen, 22 s | 1.5 | 2.2 |
+| The leader's zone killed 4 s after that one resumed | 1.9 | 1.7 |
+| An ingest node frozen, 30 s | 1.5 | 0.6 |
+| Another zone killed 1 s after that node resumed | 1.5 | 1.0 |
+| A bookie of each log cluster frozen, 6 s | 0.6 | 0.6 |
+| The ZooKeeper leader frozen, 6 s | 0.1 | 0.2 |
+| A query node, a job node and the consumer frozen, 6 s | 0.5 | 2.2 |
+| An ingest node killed | 1.3 | 0.2 |
+| A bookie of each log cluster killed | 0.6 | 0.2 |
+| A query node, a job node and the consumer killed | 0.8 | 0.8 |
+| The ZooKeeper leader killed | 0.1 | 0.2 |
+| A controller, two bookies and a query node killed, to copy their disks | 0.6 | 0.7 |
+| A zone's clocks an hour ahead or behind, 15 s | 0.6 | 0.6 |
+| Full disks: the leader, two bookies and a query node, 20 s | 0.8 | 0.7 |
+| Old disks (85 s): a controller, two bookies and a query node | 0.7 | 0.8 |
+| Empty disks: the leader, two bookies and a query node | 0.9 | 1.0 |
+| SIGTERM and restart: an ingest node, a query node, a job node and a bookie | 0.9 | 0.8 |
+| **All nodes frozen, 8 s** | 9.5 | 9.5 |
+| **All bookies' disks full, 12 s** | 13.3 | 5.7 |
+| The retired log cluster stopped and erased | 0.1 | 0.2 |
+| **Then all ingest, query and job nodes killed** | 10.0 | 10.9 |
+
+For a frozen or killed bookie, `baton verify` saw no stall over the 500 ms target, but the second checker saw 0.6 s. It shows such figures also for
+faults that do not touch the ack path, so we suspect pauses of its own process. We did not confirm that.
+
+### Observations that break no promise
+
+- A controller was still outside the quorum 15 s after a cut of 15 or 40 s had healed.
+- When clients still reach a zone that is cut off, some probes wait 6.4 s for an answer that covers their ack.
+- A killed bookie is not ready 12 s after its restart.
