@@ -100,6 +100,7 @@ A second one at bb1141f was stalled by a slow writer node before the fault.
 
 With 24 ingest machines of 3 cores, none of them replaced, the worst-window ack p99 was 185 ms at f6f0eaf, 212 ms at ba18947, and 257, 167 and
 148 ms at ecbbfee. The baseline, run between them on the same machines, gave 3,064, 233 and 440 ms. So the layout helps the baseline too.
+The order was f6f0eaf, baseline, ba18947, baseline, ecbbfee, baseline, ecbbfee, ecbbfee.
 
 The zone loss at 2 million (ba18947) left the query nodes' heaps under 4.4 of 5.4 GB, with one full collection in all. The two remaining
 zones' ingest machines were saturated.
@@ -108,4 +109,5 @@ The first two runs on 78 cores showed no probe stall, but our own timeout ended 
 
 `BacklogIT` failed its time bounds once at this commit, without a safety violation. We had pinned two other test clusters to the
 same four cores to which that test confines its servers. Their capacity fell from 178,000 to 138,000 events/s after the calibration,
-so the load was 91% of the peak instead of 70%. The test is unchanged.
+so the load was 91% of the peak instead of 70%. The test is unchanged. Without those clusters it passed three times, with recoveries of 46, 50 and
+114 s against a limit of 120. In the last, the calibration was 16% above the later drain rate, so a noisy host can fail it.
