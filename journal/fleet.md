@@ -106,6 +106,8 @@ The zone loss at 2 million (ba18947) left the query nodes' heaps under 4.4 of 5.
 zones' ingest machines were saturated.
 
 The first two runs on 78 cores showed no probe stall, but our own timeout ended their verification, as it had before. They are not counted.
+Our script then started the fourth run's processes twice. The duplicate servers exited, and that run counts, with its ack p99 of 578 ms. One of
+its query nodes outlived it, and made the fifth run fail during set-up.
 
 `BacklogIT` failed its time bounds once at this commit, without a safety violation. We had pinned two other test clusters to the
 same four cores to which that test confines its servers. Their capacity fell from 178,000 to 138,000 events/s after the calibration,
