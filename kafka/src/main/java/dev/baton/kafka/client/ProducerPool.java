@@ -49,8 +49,8 @@ final class ProducerPool implements Service {
     Consumer<Exception> failSend =
         failure -> {
           // A producer does not recover from every failure. After a timeout, it may use wrong
-          // sequence
-          // numbers for the partition; after a failed authentication, it never gets a producer ID.
+          // sequence numbers for the partition; after a failed authentication, it never gets a
+          // producer ID.
           discardProducer(producerIndex, producer);
           offset.completeExceptionally(failure);
         };
