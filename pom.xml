@@ -8,27 +8,29 @@
   <description>A telemetry pipeline whose log can be replaced under load.</description>
 
   <modules>
-    <module>common</module>
-    <module>transport</module>
-    <module>block</module>
-    <module>scan</module>
-    <module>log</module>
-    <module>metadata</module>
-    <module>node</module>
-    <module>bookkeeper</module>
-    <module>kafka</module>
-    <module>writer</module>
-    <module>store</module>
-    <module>control</module>
-    <module>jobs</module>
-    <module>consumer</module>
-    <module>ingest</module>
-    <module>query</module>
-    <module>client</module>
-    <module>verify</module>
-    <module>bench</module>
-    <module>server</module>
-    <module>testing</module>
+    <module>lib/common</module>
+    <module>lib/transport</module>
+    <module>lib/block</module>
+    <module>lib/scan</module>
+    <module>log/protocol</module>
+    <module>coordination/metadata</module>
+    <module>coordination/node</module>
+    <module>log/engine</module>
+    <module>log/client</module>
+    <module>log/bookkeeper</module>
+    <module>log/kafka</module>
+    <module>services/ingest</module>
+    <module>services/writer</module>
+    <module>services/replica</module>
+    <module>services/query</module>
+    <module>services/jobs</module>
+    <module>services/controller</module>
+    <module>clients/api</module>
+    <module>clients/consumer</module>
+    <module>tools/verify</module>
+    <module>tools/bench</module>
+    <module>cli</module>
+    <module>testing/system</module>
   </modules>
 
   <properties>

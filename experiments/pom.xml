@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-server</artifactId>
+      <artifactId>baton-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -29,7 +29,7 @@ late replies, and `ClientMemoryTest` now measures memory across 400 MiB of reads
 
 Both were known limits, and `LostEntriesTest` now covers them.
 
-| Fault | Cause | Fix in `DiskTrust` |
+| Fault | Cause | Fix in `DiskIntegrity` |
 | --- | --- | --- |
 | Two disks lost at once | A stale bookie took its peers' word if one of them had kept its disk, although that one may have lagged. The repair also skipped an entry that no bookie had, when the second disk was lost during the first one's repair. | A stale bookie concludes nothing while a peer is stale. The health check fails, and only an operator's `accept-data-loss` file ends the wait. |
 | A rollback of under a second, with the other copy down | The disk counter lags the appends, and a disk that it found current did not wait for a missing peer. | A sentinel file's inode number and change time expose every restored copy of the files, however recent. On such a disk both peers must answer. |

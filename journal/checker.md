@@ -38,7 +38,7 @@ bodies of the default level (140 bytes per span in the preliminary research, on 
 
 ## Does it catch anything?
 
-`baton demo` on a build with `experiments/broken-builds/no-deduplication-across-epochs.patch` failed, and named a
+`baton demo` on a build with `testing/broken-builds/no-deduplication-across-epochs.patch` failed, and named a
 duplicate with its acks in epochs 1 and 2. The other broken builds were not run under the checker.
 
 `RandomFaultIT` found no violation in 25 rounds of overlapping faults on BookKeeper (seed 11, with 30 switches, 20 aborts

@@ -19,7 +19,7 @@ These options and figures are carried over from the preliminary research on Kafk
 
 So a handoff needs no fence: the only writer writes the marker itself. A takeover fences. The engines' fences are in
 `bookkeeper-engine.md` and `kafka-fence.md`. Without the fence, or with batches in the successor before the marker is
-confirmed, the simulation fails (`experiments/broken-builds`).
+confirmed, the simulation fails (`testing/broken-builds`).
 
 ## Decisions
 

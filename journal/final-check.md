@@ -1,7 +1,7 @@
 # The independent check of the promises
 
 The checker is a model that wrote none of the servers and none of their fixes. It wrote
-[`experiments/independent-check`](../experiments/independent-check/README.md) from the API documentation, after reading
+[`testing/independent-check`](../testing/independent-check/README.md) from the API documentation, after reading
 `baton verify` for gaps, and changed only `verify` in the product. All figures are our own.
 
 **The check passed on commit ecbbfee**; see [the results](#the-final-check-ecbbfee).
@@ -44,7 +44,7 @@ calculations other than `COUNT` and `SUM`, replica retention, and resends betwee
 
 ### Does the second checker catch anything?
 
-`check_doctored.py` alters a real, passing history in 35 ways, from a lost batch to a move after an abort.
+`check_mutations.py` alters a real, passing history in 35 ways, from a lost batch to a move after an abort.
 The checker named the expected violation in all 35.
 
 ## Method

@@ -5,7 +5,7 @@ It also has to survive any request, and one environment's burst, in bounded memo
 run out, and each got its own mechanism. The figures are ours, from `experiments/ingest-overload` on a
 busy 32-core machine.
 
-**Memory.** An environment's requests may hold as much as is still free (`MemoryBudget`). A fixed quota
+**Memory.** An environment's requests may hold as much as is still free (`RequestMemoryPool`). A fixed quota
 would have to be tiny for 30,000 environments and yet admit one 64 MiB request. Memory is charged as
 bytes arrive, not by `Content-Length`, so a slow client holds little.
 

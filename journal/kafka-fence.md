@@ -32,7 +32,7 @@ Each record also names a confirmed predecessor, as BookKeeper's entries do, so a
 
 ## Checks (ours)
 
-- `model/kafka_fence.pml`: no violation in 768,060 states. Four broken variants each give one: acking without reading the gap, skipping
+- `testing/model/kafka_fence.pml`: no violation in 768,060 states. Four broken variants each give one: acking without reading the gap, skipping
   earlier claims, trusting the last record, and honouring another segment's claim.
 - `FenceSimulationTest` runs the production classes for 20,000 seeds with lost, delayed, reordered and duplicated records and claims.
-  It has found no bug in them; `experiments/broken-builds/kafka-no-fence.patch` shows that it can.
+  It has found no bug in them; `testing/broken-builds/kafka-no-fence.patch` shows that it can.

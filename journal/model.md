@@ -1,6 +1,6 @@
 # Model checking the handoff
 
-The combination of marker, fence and route had only been reasoned about. `model/partition.pml` was written from the
+The combination of marker, fence and route had only been reasoned about. `testing/model/partition.pml` was written from the
 production classes, not from the design, so it includes planned moves between nodes and pipelined appends. Spin found no
 violation in 7,730,387 states (26 s), and found one in each of nine variants without a safeguard.
 One more run, with 4 writers and 1 batch, found none in 10,850,758 states.

@@ -22,7 +22,7 @@ Commit ecbbfee then changed three classes of `writer`. With those compiled into 
 
 ## Broken builds
 
-At ba18947, all 11 patches of `experiments/broken-builds` apply, and the test that each names detects it. At ecbbfee we checked only that they apply.
+At ba18947, all 11 patches of `testing/broken-builds` apply, and the test that each names detects it. At ecbbfee we checked only that they apply.
 
 `successor-before-marker` used to pass on a liveness invariant, which any patch that blocks a writer would break. Removing the standby's
 check for a shortened log did not change that. The patch now skips the seeds on which a partition only stays unavailable, and

@@ -1,12 +1,12 @@
 import static dev.baton.common.Futures.awaitResult;
 import static dev.baton.common.Futures.collectAll;
 
+import dev.baton.cli.config.NodeFiles;
+import dev.baton.cli.deploy.ClusterDirectory;
+import dev.baton.cli.local.LocalCluster;
 import dev.baton.common.ThreadEventLoop;
+import dev.baton.engine.RegisteredSegmentStores;
 import dev.baton.log.segment.*;
-import dev.baton.node.RegisteredSegmentStores;
-import dev.baton.server.config.NodeFiles;
-import dev.baton.server.deploy.ClusterDirectory;
-import dev.baton.server.local.LocalCluster;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.HdrHistogram.Histogram;
 

@@ -1,0 +1,158 @@
+package dev.baton.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.bench.Benchmark;
+import dev.baton.bench.BenchmarkReport;
+import dev.baton.bench.BenchmarkSettings;
+import dev.baton.bench.load.LoadGenerator;
+import dev.baton.bench.remote.RemoteGenerator;
+import dev.baton.bench.workload.Workload;
+import dev.baton.cli.local.LocalOptions;
+import dev.baton.client.ClusterClient;
+import dev.baton.common.Endpoint;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    description = {
+      "Runs a workload through a switch, measures it and verifies the result.",
+      "Starts a temporary local cluster, unless --dir or --url names a running one, whose partitions it then moves to another log cluster."
+    })
+final class BenchCommand implements Callable<Integer> {
+  private static final int IDLE_CLUSTER_CORE_COUNT = 2;
+  private static final int UNIFORM_RATE_PER_CORE = 10_000;
+  private static final int MIXED_RATE_PER_CORE = 4_000;
+
+  /** Three log copies with their journals, and two replicas with space to merge. */
+  private static final int DISK_BYTES_PER_EVENT = 1200;
+
+  private static final int EXPORT_BUDGET = 200_000;
+
+  @Spec private @Nullable CommandSpec specification;
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final LocalOptions local = new LocalOptions();
+
+  @Option(names = "--workload", paramLabel = "NAME", description = "uniform (default) or fleet.")
+  private String workloadName = Workload.UNIFORM.name();
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Events per second (default: by this machine's cores and free disk).")
+  private @Nullable Long rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Least measured time (default: 120 for fleet, 30 for uniform).")
+  private @Nullable Integer durationSeconds;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Time before the measurement, in which the rate rises (default: 30).")
+  private int warmUpSeconds = 30;
+
+  @Option(names = "--no-switch", description = "Leave the partitions where they are.")
+  private boolean isSwitchSkipped;
+
+  @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "Take the load from N \"baton load --coordinator\" processes.")
+  private int generatorCount;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where those processes connect (default: 127.0.0.1:9399).")
+  private String listenAddress = "127.0.0.1:9399";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BenchmarkSettings settings = createSettings();
+    if (cluster.hasCluster()) {
+      return printReport(runBenchmark(cluster.connectCluster(), settings));
+    }
+    BenchmarkReport report;
+    try (TemporaryCluster temporary = new TemporaryCluster(null)) {
+      printMessage("Starting a local cluster in " + temporary.getDirectory());
+      report =
+          runBenchmark(
+              temporary.startCluster(
+                  local,
+                  requireNonNull(specification).commandLine().getParseResult(),
+                  settings.workload()),
+              settings);
+      temporary.setSuccessful(report.verified());
+    }
+    return printReport(report);
+  }
+
+  private BenchmarkSettings createSettings() throws IOException {
+    if (generatorCount < 0 || generatorCount > LoadGenerator.MAX_GENERATOR_COUNT) {
+      throw new InvalidInputException(
+          "--generators "
+              + generatorCount
+              + " must be from 0 to "
+              + LoadGenerator.MAX_GENERATOR_COUNT);
+    }
+    Workload workload = Workload.parseName(workloadName);
+    int duration = Objects.requireNonNullElse(durationSeconds, workload.isMixed() ? 120 : 30);
+    double freeCoreCount =
+        Math.max(0.25, Runtime.getRuntime().availableProcessors() - IDLE_CLUSTER_CORE_COUNT);
+    long cpuLimit =
+        (long) (freeCoreCount * (workload.isMixed() ? MIXED_RATE_PER_CORE : UNIFORM_RATE_PER_CORE));
+    long freeBytes =
+        Files.getFileStore(Path.of(System.getProperty("java.io.tmpdir"))).getUsableSpace();
+    long diskLimit = freeBytes / 2 / DISK_BYTES_PER_EVENT / Math.max(1, warmUpSeconds + duration);
+    return new BenchmarkSettings(
+        workload,
+        Objects.requireNonNullElse(rate, Math.min(cpuLimit, diskLimit)),
+        warmUpSeconds,
+        duration,
+        !isSwitchSkipped,
+        EXPORT_BUDGET,
+        null);
+  }
+
+  private BenchmarkReport runBenchmark(ClusterClient client, BenchmarkSettings settings) {
+    List<RemoteGenerator> generators = List.of();
+    if (generatorCount > 0) {
+      printMessage("Waiting for " + generatorCount + " generators on " + listenAddress);
+      generators =
+          RemoteGenerator.acceptGenerators(
+              Endpoint.parse(listenAddress), client.file().adminToken(), generatorCount);
+    }
+    return new Benchmark(client, settings, BenchCommand::printMessage).runBenchmark(generators);
+  }
+
+  private static void printMessage(String message) {
+    System.err.printf("%tT %s%n", LocalTime.now(ZoneOffset.UTC), message);
+  }
+
+  private int printReport(BenchmarkReport report) {
+    System.out.println(
+        cluster.isJson()
+            ? new String(Json.toBytes(report), UTF_8)
+            : report.formatFigures() + report.formatVerdict());
+    return report.verified() ? 0 : 1;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.baton.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.bench.Benchmark;
+import dev.baton.bench.BenchmarkReport;
+import dev.baton.bench.BenchmarkSettings;
+import dev.baton.bench.workload.Workload;
+import dev.baton.cli.local.LocalOptions;
+import dev.baton.client.ClusterClient;
+import dev.baton.client.ClusterFile;
+import dev.baton.verify.history.TestEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "demo",
+    description =
+        "Starts a local cluster, switches its log under load, and verifies every acked event.")
+final class DemoCommand implements Callable<Integer> {
+  private static final String CONSUMER_NAME = "demo-consumer";
+
+  private static final int ONE_CORE_RATE = 75;
+  private static final int MAX_RATE = 5000;
+  private static final int WARM_UP_SECONDS = 9;
+  private static final int DURATION_SECONDS = 9;
+
+  @Spec private @Nullable CommandSpec specification;
+  @Mixin private final LocalOptions local = new LocalOptions();
+
+  @Option(
+      names = "--keep",
+      description = "Leave the cluster running, and print its console address and keys.")
+  private boolean isKept;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A new directory for the cluster (default: a temporary one).")
+  private @Nullable Path directory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    DemoDisplay display = new DemoDisplay();
+    try (TemporaryCluster cluster = new TemporaryCluster(directory)) {
+      display.onMessage(
+          "Starting a cluster in three zones, one process per node, in " + cluster.getDirectory());
+      ClusterClient client =
+          cluster.startCluster(
+              local, requireNonNull(specification).commandLine().getParseResult(), Workload.DEMO);
+      // The nodes' background tasks take most of a small machine.
+      int coreCount = Runtime.getRuntime().availableProcessors();
+      int rate = Math.min(MAX_RATE, ONE_CORE_RATE * coreCount * coreCount);
+      BenchmarkSettings settings =
+          new BenchmarkSettings(
+              Workload.DEMO,
+              rate,
+              WARM_UP_SECONDS,
+              DURATION_SECONDS,
+              true,
+              Long.MAX_VALUE,
+              cluster.startConsumer(CONSUMER_NAME));
+      BenchmarkReport report = new Benchmark(client, settings, display).runBenchmark(List.of());
+      display.onMessage(
+          "Compared %,d events one by one with both replicas and the consumer's output; %,d attempts were refused%n"
+              .formatted(report.exportedEventCount(), report.refusedCount()));
+      System.out.println(report.formatVerdict());
+      cluster.setSuccessful(report.verified());
+      if (isKept) {
+        // A registered consumer that has stopped would keep the log from being trimmed.
+        cluster.stopConsumers();
+        client.connectAdmin().delete("/admin/consumers/" + CONSUMER_NAME);
+        cluster.keepRunning();
+        printAccess(cluster.getDirectory(), client.file(), display.getLargestEnvironment());
+      }
+      return report.verified() ? 0 : 1;
+    }
+  }
+
+  private static void printAccess(Path directory, ClusterFile file, TestEnvironment environment) {
+    System.out.printf(
+        """
+
+        The cluster is still running.
+          Operator console  %s/#token=%s
+          Customer console  %s/#token=%s
+          Ingest endpoint   %s
+          Ingest key        %s
+          Query key         %4$s
+          Send more load    bin/baton load --dir %s
+          Stop it           bin/baton local stop --dir %7$s
+        """,
+        file.getUrls(ClusterFile.CONTROLLER).getFirst(),
+        file.adminToken(),
+        file.getUrls(ClusterFile.QUERY).getFirst(),
+        environment.queryKey(),
+        file.getUrls(ClusterFile.INGEST).getFirst(),
+        environment.ingestKey(),
+        directory);
+  }
+}

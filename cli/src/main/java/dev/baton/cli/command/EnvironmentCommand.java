@@ -1,0 +1,102 @@
+package dev.baton.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.client.ApiClient;
+import dev.baton.controller.environment.EnvironmentRequest;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Creates environments and manages their keys. */
+@Command(
+    name = "environment",
+    description = "Create environments, and rotate and revoke their keys.")
+public final class EnvironmentCommand {
+  private static final String PATH = "/admin/environments";
+
+  @Command(
+      name = "create",
+      description = "Create environments and print their keys, which are shown only once.")
+  void createEnvironments(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names,
+      @Option(
+              names = "--partition-count",
+              paramLabel = "COUNT",
+              description = "How many partitions each one spans, for life. Default: 1.")
+          @Nullable Integer partitionCount,
+      @Option(
+              names = "--partitions",
+              split = ",",
+              paramLabel = "PARTITION",
+              description = "Exactly these partitions instead of the least loaded ones.")
+          @Nullable List<Integer> partitions) {
+    JsonNode reply =
+        cluster
+            .connectAdmin()
+            .post(
+                PATH,
+                names.stream()
+                    .map(name -> new EnvironmentRequest(name, partitionCount, partitions))
+                    .toList());
+    AdminOutput.printReply(
+        cluster,
+        reply,
+        environments ->
+            AdminOutput.printTable(environments, "name", "ingest_key", "query_key", "partitions"));
+  }
+
+  @Command(name = "list", description = "List the environments.")
+  void listEnvironments(@Mixin ClusterOptions cluster) {
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().get(PATH),
+        environments -> AdminOutput.printTable(environments, "name", "partitions"));
+  }
+
+  @Command(name = "list-keys", description = "List the IDs of an environment's keys, oldest first.")
+  void listKeys(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name) {
+    AdminOutput.printReply(
+        cluster, cluster.connectAdmin().get(formatPath(name)), EnvironmentCommand::printKeys);
+  }
+
+  @Command(
+      name = "add-key",
+      description = "Generate a key. To rotate, deploy it and then revoke the old one.")
+  void addKey(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "KIND", description = "ingest or query.") String kind) {
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().post(formatPath(name) + "/keys", Map.of("kind", kind)),
+        environment -> {
+          String field = environment.has("ingest_key") ? "ingest_key" : "query_key";
+          System.out.printf("New %s: %s%n%n", field, environment.path(field).asText());
+          printKeys(environment);
+        });
+  }
+
+  @Command(name = "revoke-key", description = "Revoke a key on all nodes.")
+  void revokeKey(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "KEY_ID", description = "From list-keys.") String keyId) {
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().delete(formatPath(name) + "/keys/" + ApiClient.encodeSegment(keyId)),
+        EnvironmentCommand::printKeys);
+  }
+
+  private static String formatPath(String name) {
+    return PATH + "/" + ApiClient.encodeSegment(name);
+  }
+
+  private static void printKeys(JsonNode environment) {
+    AdminOutput.printTable(environment.path("keys"), "id", "kind");
+  }
+}

@@ -1,0 +1,126 @@
+package dev.baton.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.client.ApiClient;
+import dev.baton.client.ApiException;
+import dev.baton.common.InvalidInputException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Registers, lists and retires log clusters. */
+@Command(name = "log-cluster", description = "Register, list and retire log clusters.")
+public final class LogClusterCommand {
+  private static final String PATH = "/admin/log-clusters";
+
+  @Command(
+      name = "list",
+      description = "List the log clusters and their failed checks and warnings.")
+  void listLogClusters(@Mixin ClusterOptions cluster) {
+    AdminOutput.printReply(
+        cluster, cluster.connectAdmin().get(PATH), LogClusterCommand::printLogClusters);
+  }
+
+  static void printLogClusters(JsonNode logClusters) {
+    AdminOutput.printTable(logClusters, "name", "engine", "partition_count", "retired", "address");
+    for (JsonNode logCluster : logClusters) {
+      List<JsonNode> findings =
+          logCluster
+              .path("checks")
+              .valueStream()
+              .filter(check -> !check.path("outcome").asText().equals("passed"))
+              .toList();
+      if (!findings.isEmpty()) {
+        System.out.printf("%n%s:%n", logCluster.path("name").asText());
+        AdminOutput.printChecks(findings);
+      }
+    }
+  }
+
+  @Command(name = "register", description = "Register a running log cluster. No node restarts.")
+  void registerLogCluster(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--engine",
+              required = true,
+              paramLabel = "ENGINE",
+              description = "bookkeeper or kafka.")
+          String engine,
+      @Option(
+              names = "--address",
+              required = true,
+              paramLabel = "ADDRESS",
+              description = "Its servers, as comma-separated host:port.")
+          String address,
+      @Option(
+              names = "--client-properties",
+              paramLabel = "FILE",
+              description = "A Java properties file with client settings, such as TLS and SASL.")
+          @Nullable Path propertiesFile) {
+    Map<String, Object> body =
+        Map.of(
+            "name",
+            name,
+            "engine",
+            engine,
+            "address",
+            address,
+            "client_properties",
+            propertiesFile == null ? Map.of() : readProperties(propertiesFile));
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().postIdempotent(PATH, body),
+        _ ->
+            System.out.printf(
+                "Registered %s. Test it with \"baton switch start %s --dry-run\".%n", name, name));
+  }
+
+  @Command(
+      name = "retire",
+      description = "Delete Baton's data on a log cluster that nothing needs, and stop using it.")
+  int retireLogCluster(
+      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name) {
+    try {
+      AdminOutput.printReply(
+          cluster,
+          cluster
+              .connectAdmin()
+              .postIdempotent(PATH + "/" + ApiClient.encodeSegment(name) + "/retire", null),
+          _ -> System.out.printf("Retired %s. Its servers can be stopped and erased.%n", name));
+      return 0;
+    } catch (ApiException e) {
+      if (!e.getBody().has("needed_by")) {
+        throw e;
+      }
+      AdminOutput.printReply(
+          cluster,
+          e.getBody(),
+          refusal -> {
+            System.out.printf("%s is still needed:%n", name);
+            refusal.path("needed_by").forEach(need -> System.out.println("  - " + need.asText()));
+          });
+      return 1;
+    }
+  }
+
+  private static Properties readProperties(Path file) {
+    try {
+      Properties properties = new Properties();
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+      return properties;
+    } catch (IOException | IllegalArgumentException e) {
+      throw new InvalidInputException(
+          "cannot read --client-properties " + file + " as UTF-8 properties: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.baton.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.client.ApiClient;
+import dev.baton.common.Json;
+import dev.baton.scan.DatasetFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a query, and prints its answer. */
+@Command(
+    name = "query",
+    description = "Query an environment's events. --token is its query key.",
+    footer =
+        "%nExample: baton query api --calculate 'P99(duration_ms)' --where 'status >= 500' --by route")
+public final class QueryCommand implements Callable<Integer> {
+  private static final class Listing {
+    @Option(names = "--events", description = "List the newest matching events instead.")
+    boolean listsEvents;
+
+    @Option(
+        names = "--trace",
+        paramLabel = "ID",
+        description = "List the events of a trace instead.")
+    @Nullable String traceId;
+
+    @Option(names = "--datasets", description = "List the datasets instead.")
+    boolean listsDatasets;
+
+    @Option(names = "--fields", description = "List the dataset's fields instead.")
+    boolean listsFields;
+  }
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private QueryOptions options = new QueryOptions();
+  @ArgGroup private Listing listing = new Listing();
+
+  @Parameters(arity = "0..1", paramLabel = "DATASET", description = "Default: all datasets.")
+  private String dataset = DatasetFilter.ALL_DATASETS;
+
+  @Override
+  public Integer call() {
+    ApiClient client = cluster.connectQuery().withTimeout(Duration.ofSeconds(40));
+    String segment = ApiClient.encodeSegment(dataset);
+    if (listing.traceId != null) {
+      AdminOutput.printReply(
+          cluster,
+          client.get("/1/traces/" + ApiClient.encodeSegment(listing.traceId)),
+          QueryCommand::printEvents);
+    } else if (listing.listsEvents) {
+      AdminOutput.printReply(
+          cluster,
+          client.postIdempotent("/1/search/" + segment, options.buildSpec()),
+          QueryCommand::printEvents);
+    } else if (listing.listsDatasets) {
+      AdminOutput.printReply(
+          cluster, client.get("/1/datasets"), reply -> printRows(reply.path("datasets")));
+    } else if (listing.listsFields) {
+      AdminOutput.printReply(
+          cluster, client.get("/1/columns/" + segment), reply -> printRows(reply.path("columns")));
+    } else {
+      AdminOutput.printReply(
+          cluster,
+          client.postIdempotent("/1/query/" + segment, options.buildSpec()),
+          QueryCommand::printResults);
+    }
+    return 0;
+  }
+
+  private static void printEvents(JsonNode reply) {
+    reply.path("events").forEach(System.out::println);
+  }
+
+  private static void printResults(JsonNode reply) {
+    if (!reply.path("series").isEmpty()) {
+      printRows(reply.path("series"));
+      System.out.println();
+    }
+    printRows(reply.path("results"));
+    System.out.printf(
+        "%nCovers every event acked more than %d ms ago.%n",
+        reply
+            .path("coverage")
+            .valueStream()
+            .mapToLong(prefix -> prefix.path("staleness_ms").asLong())
+            .max()
+            .orElse(0));
+  }
+
+  private static void printRows(JsonNode entries) {
+    List<JsonNode> rows = entries.valueStream().map(QueryCommand::flattenEntry).toList();
+    if (rows.isEmpty()) {
+      System.out.println("No results.");
+    } else {
+      AdminOutput.printTable(
+          rows, rows.getFirst().propertyStream().map(Map.Entry::getKey).toArray(String[]::new));
+    }
+  }
+
+  private static JsonNode flattenEntry(JsonNode entry) {
+    ObjectNode row = Json.MAPPER.createObjectNode();
+    if (entry.has("time")) {
+      row.set("time bucket", entry.get("time"));
+    }
+    // Event text must not reach the terminal as control sequences.
+    (entry.has("data") ? entry.get("data") : entry)
+        .forEachEntry((name, value) ->
+            row.put(
+                name,
+                (value.isContainerNode() ? value.toString() : value.asText("-"))
+                    .replaceAll("\\p{Cc}", "?")));
+    return row;
+  }
+}

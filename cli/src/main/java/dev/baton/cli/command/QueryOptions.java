@@ -1,0 +1,124 @@
+package dev.baton.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options from which {@code baton query} builds a query specification. */
+final class QueryOptions {
+  private static final Pattern CALCULATION = Pattern.compile("(\\w+)(?:\\((.*)\\))?");
+  private static final Pattern FILTER =
+      Pattern.compile("([^\\s=!<>]+)(?:\\s*(!=|[<>]=?|=(?!=))|\\s+([A-Za-z-]+))\\s*(.*)");
+
+  @Option(
+      names = "--spec",
+      paramLabel = "FILE",
+      description = "A JSON query specification, or - for standard input. Other options add to it.")
+  private @Nullable Path specFile;
+
+  @Option(
+      names = "--calculate",
+      paramLabel = "OP(FIELD)",
+      description = "A calculation; repeatable. Default: COUNT.")
+  private List<String> calculations = new ArrayList<>();
+
+  @Option(
+      names = "--where",
+      paramLabel = "'FIELD OP VALUE'",
+      description = "A filter; repeatable. VALUE is JSON, or else plain text.")
+  private List<String> filters = new ArrayList<>();
+
+  @Option(
+      names = "--by",
+      paramLabel = "FIELD",
+      split = ",",
+      description = "The fields to group by.")
+  private List<String> breakdowns = new ArrayList<>();
+
+  @Option(
+      names = "--time-range",
+      paramLabel = "SECONDS",
+      description = "How far back to read. Default: 7200.")
+  private @Nullable Long timeRange;
+
+  @Option(
+      names = "--granularity",
+      paramLabel = "SECONDS",
+      description = "Also compute a time series.")
+  private @Nullable Long granularity;
+
+  @Option(names = "--limit", paramLabel = "N", description = "The most groups or events to print.")
+  private @Nullable Long limit;
+
+  ObjectNode buildSpec() {
+    ObjectNode spec = specFile == null ? Json.MAPPER.createObjectNode() : readSpec(specFile);
+    calculations.forEach(text -> spec.withArray("calculations").add(parseCalculation(text)));
+    filters.forEach(text -> spec.withArray("filters").add(parseFilter(text)));
+    breakdowns.forEach(field -> spec.withArray("breakdowns").add(field.strip()));
+    Optional.ofNullable(timeRange).ifPresent(value -> spec.put("time_range", value));
+    Optional.ofNullable(granularity).ifPresent(value -> spec.put("granularity", value));
+    Optional.ofNullable(limit).ifPresent(value -> spec.put("limit", value));
+    return spec;
+  }
+
+  private static ObjectNode readSpec(Path file) {
+    try {
+      return Json.parse(
+          file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file),
+          ObjectNode.class);
+    } catch (IOException e) {
+      throw new InvalidInputException("--spec " + file + " cannot be read: " + e, e);
+    }
+  }
+
+  private static ObjectNode parseCalculation(String text) {
+    Matcher matcher = CALCULATION.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new InvalidInputException(
+          "--calculate \"" + text + "\" must look like COUNT or P99(duration_ms)");
+    }
+    ObjectNode calculation = Json.MAPPER.createObjectNode().put("op", matcher.group(1));
+    return matcher.group(2) == null
+        ? calculation
+        : calculation.put("column", matcher.group(2).strip());
+  }
+
+  private static ObjectNode parseFilter(String text) {
+    Matcher matcher = FILTER.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new InvalidInputException(
+          "--where \""
+              + text
+              + "\" must look like 'status >= 500', 'name = GET' or 'error exists'");
+    }
+    ObjectNode filter =
+        Json.MAPPER
+            .createObjectNode()
+            .put("column", matcher.group(1))
+            .put("op", Objects.requireNonNullElse(matcher.group(2), matcher.group(3)));
+    return matcher.group(4).isEmpty() ? filter : filter.set("value", parseValue(matcher.group(4)));
+  }
+
+  private static JsonNode parseValue(String text) {
+    try {
+      return Json.parse(text.getBytes(UTF_8), JsonNode.class);
+    } catch (InvalidInputException _) {
+      return TextNode.valueOf(text.replaceFirst("^'(.*)'$", "$1"));
+    }
+  }
+}

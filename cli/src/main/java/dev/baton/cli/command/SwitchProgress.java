@@ -1,0 +1,67 @@
+package dev.baton.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.client.ApiClient;
+import dev.baton.client.ApiException;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import java.time.Duration;
+
+/** Displays a switch and its progress. */
+final class SwitchProgress {
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long UNAVAILABLE_TIMEOUT_MS = 60_000;
+  private static final int BAR_WIDTH = 32;
+
+  private SwitchProgress() {}
+
+  /**
+   * Prints {@code initial}. If {@code isFollowing}, also prints each change until the switch
+   * finishes; with {@code --json}, only the final state. Returns 1 if its goal was changed
+   * meanwhile.
+   */
+  static int showSwitch(
+      ApiClient admin, ClusterOptions options, JsonNode initial, boolean isFollowing)
+      throws InterruptedException {
+    JsonNode current = initial;
+    String printedLine = "";
+    long replyTimeMs = ThreadEventLoop.readMonotonicMs();
+    while (isFollowing && !current.has("finished_at")) {
+      if (!options.isJson() && !formatSwitch(current).equals(printedLine)) {
+        printedLine = formatSwitch(current);
+        System.out.println(printedLine);
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+      try {
+        current =
+            admin
+                .withTimeout(Duration.ofSeconds(10))
+                .get("/admin/switches/" + initial.path("id").asText());
+        replyTimeMs = ThreadEventLoop.readMonotonicMs();
+      } catch (UnavailableException | ApiException e) {
+        // The switch outlasts an election, and so does its display.
+        if (ThreadEventLoop.readMonotonicMs() - replyTimeMs > UNAVAILABLE_TIMEOUT_MS) {
+          throw e;
+        }
+      }
+    }
+    AdminOutput.printReply(options, current, reply -> System.out.println(formatSwitch(reply)));
+    return current.path("goal").equals(initial.path("goal")) ? 0 : 1;
+  }
+
+  static String formatSwitch(JsonNode view) {
+    int movedCount = view.path("moved_count").asInt();
+    int totalCount = view.path("total_count").asInt();
+    int filledWidth = totalCount == 0 ? BAR_WIDTH : BAR_WIDTH * movedCount / totalCount;
+    return "Switch %s  [%s%s]  %d/%d on %s  %s%s"
+        .formatted(
+            view.path("id").asText(),
+            "#".repeat(filledWidth),
+            ".".repeat(BAR_WIDTH - filledWidth),
+            movedCount,
+            totalCount,
+            view.path("target").asText(),
+            view.path("state").asText(),
+            view.has("reason") ? ": " + view.path("reason").asText() : "");
+  }
+}

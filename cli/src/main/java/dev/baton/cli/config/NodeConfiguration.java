@@ -1,0 +1,54 @@
+package dev.baton.cli.config;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that {@code baton server} reads. Relative paths start at the file's directory.
+ *
+ * @param name this node's name in {@code topology}
+ * @param bindHost the interface to listen on; loopback if absent
+ * @param metricsTokenHash guards the metrics except on loopback without TLS
+ */
+public record NodeConfiguration(
+    String name,
+    String dataDir,
+    @Nullable String bindHost,
+    String clusterSecret,
+    String adminTokenHash,
+    String metricsTokenHash,
+    Topology topology) {
+  /** The cluster's certificate authority, beside the configuration file. */
+  public static final String CA_FILE = "ca.pem";
+
+  /** The key and certificate of the internal ports, beside the configuration file. */
+  public static final String NODE_IDENTITY_FILE = "node.pem";
+
+  /** The key and certificate chain of the client port, beside the configuration file. */
+  public static final String CLIENT_PORT_IDENTITY_FILE = "client-port.pem";
+
+  public NodeConfiguration {
+    Validation.requirePresent("data_dir", dataDir);
+    Validation.requireRange(
+        "the length of cluster_secret",
+        Validation.requirePresent("cluster_secret", clusterSecret).length(),
+        16,
+        256);
+    Validation.requirePresent("admin_token_hash", adminTokenHash);
+    Validation.requirePresent("metrics_token_hash", metricsTokenHash);
+    Validation.requirePresent("topology", topology)
+        .findNode(Validation.requirePresent("name", name));
+  }
+
+  public NodeSpecification findSelf() {
+    return topology.findNode(name);
+  }
+
+  public String resolveBindHost() {
+    return bindHost == null ? "127.0.0.1" : bindHost;
+  }
+
+  @Override
+  public String toString() {
+    return "NodeConfiguration[" + name + "]";
+  }
+}

@@ -1,0 +1,69 @@
+package dev.baton.cli.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.TlsFiles;
+import dev.baton.node.ClusterConnection;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A node's configuration and the credential files in its {@code directory}. */
+public record NodeFiles(Path directory, NodeConfiguration configuration) {
+  public static NodeFiles load(Path configurationFile) throws IOException {
+    return new NodeFiles(
+        requireNonNull(configurationFile.toAbsolutePath().getParent()),
+        ConfigurationFiles.readYaml(configurationFile, NodeConfiguration.class));
+  }
+
+  public Path resolveDataDirectory() {
+    return directory.resolve(configuration.dataDir()).normalize();
+  }
+
+  public ClusterCredentials loadCredentials() {
+    return new ClusterCredentials(
+        configuration.clusterSecret(),
+        configuration.topology().tls() ? findTlsFiles(NodeConfiguration.NODE_IDENTITY_FILE) : null);
+  }
+
+  /** Returns the operator's own identity for the client port if there is one, else the node's. */
+  public @Nullable TlsFiles findClientTlsFiles() {
+    if (!configuration.topology().clientTls()) {
+      return null;
+    }
+    boolean hasOwnIdentity =
+        Files.exists(directory.resolve(NodeConfiguration.CLIENT_PORT_IDENTITY_FILE));
+    return findTlsFiles(
+        hasOwnIdentity
+            ? NodeConfiguration.CLIENT_PORT_IDENTITY_FILE
+            : NodeConfiguration.NODE_IDENTITY_FILE);
+  }
+
+  /** Connects to the cluster with this node's zone and credentials. */
+  public ClusterConnection openConnection(MeterRegistry meters) {
+
+    return ClusterConnection.open(
+        configuration.topology().listMetadataEndpoints(),
+        configuration.findSelf().zone(),
+        loadCredentials(),
+        meters,
+        NodeThreads.createForRpc(configuration.findSelf().role()));
+  }
+
+  private TlsFiles findTlsFiles(String identityFile) {
+    Path identity = findFile(identityFile);
+    return new TlsFiles(identity, identity, findFile(NodeConfiguration.CA_FILE));
+  }
+
+  private Path findFile(String name) {
+    Path file = directory.resolve(name);
+    if (!Files.isReadable(file)) {
+      throw new InvalidInputException("tls or client_tls is true, but " + file + " cannot be read");
+    }
+    return file;
+  }
+}

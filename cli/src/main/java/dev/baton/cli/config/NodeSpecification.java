@@ -1,0 +1,82 @@
+package dev.baton.cli.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.Endpoint;
+import dev.baton.common.InvalidInputException;
+import dev.baton.controller.zookeeper.MetadataServer;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of a topology. It uses {@link #countPorts} consecutive ports.
+ *
+ * @param port the client port; by default the first that is free on {@code host}
+ * @param heapMb by default a share of the machine's memory
+ */
+public record NodeSpecification(
+    String name,
+    Role role,
+    String zone,
+    String host,
+    @Nullable Integer port,
+    @Nullable String logCluster,
+    @Nullable Integer heapMb) {
+  public NodeSpecification {
+    name = Validation.normalizeName("name", name);
+    Validation.requirePresent("role", role);
+    zone = Validation.normalizeName("zone", zone);
+    host = Validation.normalizeName("host", host);
+    Validation.requireRange("port", port, 1, 65_530);
+    Validation.requireRange("heap_mb", heapMb, 128, 1 << 20);
+    if (role == Role.LOG) {
+      logCluster = Validation.normalizeName("log_cluster", logCluster);
+    } else if (logCluster != null) {
+      throw new InvalidInputException(
+          "log_cluster \"%s\" does not apply to role %s".formatted(logCluster, role));
+    }
+  }
+
+  public int countPorts() {
+    return switch (role) {
+      case CONTROLLER, LOG -> 4;
+      case INGEST, QUERY, JOB -> 2;
+    };
+  }
+
+  public Endpoint clientEndpoint() {
+    return computeEndpoint(0);
+  }
+
+  public Endpoint rpcEndpoint() {
+    return computeEndpoint(1);
+  }
+
+  public MetadataServer.Member toMetadataMember() {
+    return new MetadataServer.Member(host, computeEndpoint(2).port(), computeEndpoint(3).port());
+  }
+
+  public LogServerSettings.Server toLogServer() {
+    return new LogServerSettings.Server(name, zone, computeEndpoint(2), computeEndpoint(3));
+  }
+
+  public NodeInfo toNodeInfo(boolean usesTls) {
+    return new NodeInfo(
+        name,
+        role,
+        zone,
+        rpcEndpoint(),
+        (usesTls ? "https://" : "http://") + clientEndpoint(),
+        logCluster);
+  }
+
+  NodeSpecification withPort(int assignedPort) {
+    return new NodeSpecification(name, role, zone, host, assignedPort, logCluster, heapMb);
+  }
+
+  private Endpoint computeEndpoint(int portOffset) {
+    return new Endpoint(host, requireNonNull(port) + portOffset);
+  }
+}

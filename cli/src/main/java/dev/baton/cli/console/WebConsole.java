@@ -1,0 +1,77 @@
+package dev.baton.cli.console;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.transport.http.HttpException;
+import dev.baton.transport.http.HttpResponse;
+import dev.baton.transport.http.HttpRouter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Serves the web console: static files that call the public API with the token that the user
+ * enters. They hold no data, so they need no authentication.
+ */
+public final class WebConsole {
+  private static final Pattern ASSET_NAME = Pattern.compile("[a-z-]+\\.(css|js|svg)");
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+  /** Trusted Types with no policy make every assignment of markup to the DOM throw. */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private WebConsole() {}
+
+  /** Serves the operator's view at {@code /} of a controller. */
+  public static void addOperatorRoutes(HttpRouter http) {
+    addRoutes(http, "operator.html");
+  }
+
+  /** Serves the customer's view at {@code /} of a query node. */
+  public static void addCustomerRoutes(HttpRouter http) {
+    addRoutes(http, "customer.html");
+  }
+
+  private static void addRoutes(HttpRouter http, String pageName) {
+    http.addRoute("GET", "/", _ -> loadResource(pageName));
+    http.addRoute(
+        "GET",
+        "/console/{name}",
+        request -> {
+          String name = request.pathParameter("name");
+          if (!ASSET_NAME.matcher(name).matches() || WebConsole.class.getResource(name) == null) {
+            throw new HttpException(404, "the console has no file \"" + name + "\"");
+          }
+          return loadResource(name);
+        });
+  }
+
+  private static HttpResponse loadResource(String name) {
+    String contentType =
+        CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
+    try (InputStream input = requireNonNull(WebConsole.class.getResourceAsStream(name))) {
+      return new HttpResponse(
+          200,
+          Map.of(
+              "content-type",
+              contentType,
+              "content-security-policy",
+              CONTENT_SECURITY_POLICY,
+              "x-content-type-options",
+              "nosniff",
+              "referrer-policy",
+              "no-referrer",
+              "cache-control",
+              "no-cache"),
+          input.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.baton.cli.local;
+
+import dev.baton.cli.config.ConfigurationFiles;
+import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.Topology;
+import dev.baton.cli.deploy.ClusterDirectory;
+import dev.baton.client.ClusterFile;
+import dev.baton.common.ConflictException;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A cluster of processes on loopback. All its state is in its directory, so any number of instances
+ * and commands may manage it.
+ */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final ClusterDirectory directory;
+
+  public LocalCluster(Path directory) {
+    this.directory = new ClusterDirectory(directory);
+  }
+
+  public Path getDirectory() {
+    return directory.path();
+  }
+
+  public Path getLogFile(String nodeName) {
+    return getDirectory().resolve("logs", nodeName + ".log");
+  }
+
+  public Topology readTopology() throws IOException {
+    if (!Files.exists(getTopologyFile())) {
+      throw new InvalidInputException(
+          "--dir "
+              + getDirectory()
+              + " holds no local cluster; create one with \"baton local start\"");
+    }
+    return ConfigurationFiles.readYaml(getTopologyFile(), Topology.class);
+  }
+
+  /**
+   * Creates or extends the cluster, starts every node that is not running, and waits until all are
+   * ready.
+   */
+  public void startCluster(LocalOptions options) throws IOException, InterruptedException {
+    boolean isNew = !Files.exists(getTopologyFile());
+    Topology topology =
+        options.buildTopology(isNew ? Optional.empty() : Optional.of(readTopology()));
+    if (isNew) {
+      topology.nodes().forEach(LocalCluster::requireFreePorts);
+      directory.writeClusterFile(topology, getDataRoot(), Map.of());
+    }
+    runExclusively(() -> {
+      directory.writeNodeFiles(topology, getDataRoot(), null);
+      ConfigurationFiles.writeYaml(getTopologyFile(), topology);
+    });
+    List<String> names = topology.nodes().stream().map(NodeSpecification::name).toList();
+    ClassArchive.updateArchive();
+    launchNodes(names);
+    for (String name : names) {
+      Optional<String> problem = waitUntilReady(name, START_TIMEOUT);
+      if (problem.isPresent()) {
+        throw new UnavailableException(
+            "node %s is not ready: %s; see %s".formatted(name, problem.get(), getLogFile(name)));
+      }
+    }
+  }
+
+  /** Starts those of {@code names} that are not running, without waiting for them. */
+  public void launchNodes(List<String> names) throws IOException {
+    Topology topology = readTopology();
+    runExclusively(() -> {
+      Map<String, Long> pids = readPids();
+      for (NodeSpecification node : names.stream().map(topology::findNode).toList()) {
+        if (findProcess(node.name()).isEmpty()) {
+          pids.put(node.name(), launchNode(node));
+          directory.writeClusterFile(topology, getDataRoot(), pids);
+        }
+      }
+    });
+  }
+
+  private interface FileUpdate {
+    void writeFiles() throws IOException;
+  }
+
+  private void runExclusively(FileUpdate update) throws IOException {
+    // A file lock excludes other processes, but not other threads.
+    synchronized (LocalCluster.class) {
+      try (FileChannel lockFile =
+          FileChannel.open(
+              getDirectory().resolve("launch.lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        lockFile.lock();
+        update.writeFiles();
+      }
+    }
+  }
+
+  /**
+   * Waits until the node listens, and then up to {@code timeout} until it is ready. Returns why it
+   * is not ready, and throws if its process has ended.
+   */
+  public Optional<String> waitUntilReady(String name, Duration timeout)
+      throws IOException, InterruptedException {
+    NodeSpecification node = readTopology().findNode(name);
+    long deadlineMs = ThreadEventLoop.readMonotonicMs() + START_TIMEOUT.toMillis();
+    boolean isListening = false;
+    while (true) {
+      ProcessHandle process =
+          findProcess(node.name())
+              .orElseThrow(() ->
+                  new UnavailableException(
+                      "node %s has exited; see %s".formatted(name, getLogFile(node.name()))));
+      Optional<String> problem = Optional.of("it does not listen");
+      isListening = isListening || HealthProbe.isListening(node, process.pid());
+      if (isListening) {
+        deadlineMs = Math.min(deadlineMs, ThreadEventLoop.readMonotonicMs() + timeout.toMillis());
+        problem = HealthProbe.findProblem(node);
+      }
+      if (problem.isEmpty() || ThreadEventLoop.readMonotonicMs() > deadlineMs) {
+        return problem;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the node's process if it runs. A reused process ID or a zombie does not count. */
+  public Optional<ProcessHandle> findProcess(String name) throws IOException {
+    Long pid = readPids().get(name);
+    if (pid == null) {
+      return Optional.empty();
+    }
+    String configurationFile = resolveConfigurationFile(name);
+    return ProcessHandle.of(pid)
+        .filter(process -> process.info().commandLine().orElse("").endsWith(configurationFile));
+  }
+
+  /** Kills every node. All that was acked is on disk, and no node is left to hand partitions to. */
+  public void stopCluster() throws IOException, InterruptedException {
+    List<NodeSpecification> nodes = readTopology().nodes();
+    for (NodeSpecification node : nodes) {
+      findProcess(node.name()).ifPresent(ProcessHandle::destroyForcibly);
+    }
+    long deadlineMs = ThreadEventLoop.readMonotonicMs() + STOP_TIMEOUT.toMillis();
+    for (NodeSpecification node : nodes) {
+      while (findProcess(node.name()).isPresent()) {
+        if (ThreadEventLoop.readMonotonicMs() > deadlineMs) {
+          throw new UnavailableException("node " + node.name() + " has not exited");
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private long launchNode(NodeSpecification node) throws IOException {
+    Files.createDirectories(getLogFile(node.name()).getParent());
+    return NodeCommandLine.buildCommand(
+            LocalJvmOptions.selectForNode(node),
+            List.of("server", "--config", resolveConfigurationFile(node.name())))
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node.name()).toFile()))
+        .start()
+        .pid();
+  }
+
+  private String resolveConfigurationFile(String name) throws IOException {
+    return directory.getConfigurationFile(name).toRealPath().toString();
+  }
+
+  private Map<String, Long> readPids() {
+    Map<String, Long> pids = new HashMap<>();
+    for (ClusterFile.Node node : ClusterFile.readFrom(getDirectory()).nodes()) {
+      if (node.pid() != null) {
+        pids.put(node.name(), node.pid());
+      }
+    }
+    return pids;
+  }
+
+  private static void requireFreePorts(NodeSpecification node) {
+    int firstPort = node.clientEndpoint().port();
+    for (int port = firstPort; port < firstPort + node.countPorts(); port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException _) {
+        throw new ConflictException("port " + port + " is in use; choose another --base-port");
+      }
+    }
+  }
+
+  private Path getTopologyFile() {
+    return getDirectory().resolve("topology.yaml");
+  }
+
+  private Path getDataRoot() {
+    return getDirectory().resolve("data");
+  }
+}

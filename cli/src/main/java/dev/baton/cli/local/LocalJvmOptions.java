@@ -1,0 +1,100 @@
+package dev.baton.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.baton.cli.config.NodeSpecification;
+import dev.baton.metadata.registry.Role;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Selects the options of JVMs that share one machine with the rest of their cluster. Each of them
+ * compiles the same libraries again and has a fraction of a core. journal/fixed-costs.md gives the
+ * gain of each option.
+ */
+public final class LocalJvmOptions {
+  private static final long REFERENCE_MEMORY_MB = 24 << 10;
+  private static final int MIN_CORES_FOR_OPTIMIZER = 8;
+
+  private static final List<String> MEMORY_OPTIONS =
+      List.of(
+          // Only Linux has huge pages.
+          "-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages",
+          // These two prevent the full collections that a growing
+          // metaspace or code cache would start.
+          "-XX:MetaspaceSize=256m", "-XX:ReservedCodeCacheSize=240m");
+
+  /**
+   * For a JVM that mostly waits for sockets and timers, where the optimizing compiler does not
+   * justify its cost.
+   */
+  private static final List<String> LIGHT_LOAD_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          // By default, a method that a timer calls once a second is interpreted for four minutes.
+          "-XX:Tier3InvocationThreshold=20",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:+UseSerialGC",
+          "-Xmn32m");
+
+  private LocalJvmOptions() {}
+
+  public static List<String> selectForConsumer() {
+    return joinOptions(List.of("-Xmx512m"), LIGHT_LOAD_OPTIONS);
+  }
+
+  static List<String> selectForNode(NodeSpecification node) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int maxCoreCount =
+        switch (node.role()) {
+          case CONTROLLER -> 2;
+          case LOG, JOB -> 4;
+          case INGEST, QUERY -> 8;
+        };
+    long heapMb = node.heapMb() != null ? node.heapMb() : computeHeapMb(node.role());
+    boolean computesOnEvents = node.role() == Role.INGEST || node.role() == Role.QUERY;
+    return joinOptions(
+        List.of(
+            "-Xmx" + heapMb + "m",
+            "-Xms" + heapMb / 2 + "m",
+            "-XX:ActiveProcessorCount=" + Math.min(maxCoreCount, coreCount)),
+        computesOnEvents && coreCount >= MIN_CORES_FOR_OPTIMIZER
+            ? selectForHeavyLoad(heapMb)
+            : LIGHT_LOAD_OPTIONS);
+  }
+
+  /**
+   * For a JVM that computes on each event. It keeps G1, whose pauses stay short with a full heap.
+   */
+  private static List<String> selectForHeavyLoad(long heapMb) {
+    return List.of(
+        // A smaller region would make each large log record start a marking cycle.
+        "-XX:G1HeapRegionSize=8m",
+        "-XX:ParallelGCThreads=3",
+        // Most of a replica's unflushed blocks then die before a collection copies them.
+        "-Xmn" + heapMb * 2 / 5 + "m",
+        readMemoryMb() >= REFERENCE_MEMORY_MB ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+  }
+
+  private static long readMemoryMb() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+
+  private static long computeHeapMb(Role role) {
+    long baseHeapMb =
+        switch (role) {
+          case CONTROLLER, LOG -> 512;
+          case JOB -> 768;
+          case INGEST -> 1024;
+          case QUERY -> 1536;
+        };
+    return baseHeapMb * Math.clamp(readMemoryMb() / REFERENCE_MEMORY_MB, 1, 2);
+  }
+
+  private static List<String> joinOptions(List<String> sizeOptions, List<String> loadOptions) {
+    return Stream.of(sizeOptions, MEMORY_OPTIONS, loadOptions).flatMap(List::stream).toList();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.baton.cli.local;
+
+import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.Topology;
+import dev.baton.common.InvalidInputException;
+import dev.baton.engine.LogEngine;
+import dev.baton.metadata.registry.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The shape of a local cluster. An option that is not set keeps an existing cluster's value, or
+ * takes the default for a new one. Node counts only grow.
+ */
+public final class LocalOptions {
+  private static final List<String> ZONES = List.of("a", "b", "c");
+  private static final String DEFAULT_ENGINE = "bookkeeper";
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "First of about 55 ports (default: 9400).")
+  private int basePort = Topology.DEFAULT_PORT;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Data partitions (default: 16).")
+  private @Nullable Integer partitionCount;
+
+  @Option(names = "--ingest-nodes", paramLabel = "N", description = "Ingest nodes (default: 3).")
+  private @Nullable Integer ingestNodeCount;
+
+  @Option(names = "--query-nodes", paramLabel = "N", description = "Query nodes (default: 3).")
+  private @Nullable Integer queryNodeCount;
+
+  @Option(names = "--job-nodes", paramLabel = "N", description = "Job nodes (default: 2).")
+  private @Nullable Integer jobNodeCount;
+
+  @Option(names = "--blue", paramLabel = "ENGINE", description = "bookkeeper (default) or kafka.")
+  private @Nullable String blueEngine;
+
+  @Option(names = "--green", paramLabel = "ENGINE", description = "bookkeeper (default) or kafka.")
+  private @Nullable String greenEngine;
+
+  @Option(
+      names = "--log-cluster",
+      paramLabel = "NAME=ENGINE",
+      description = "Starts three servers of one more log cluster.")
+  private Map<String, String> engines = new LinkedHashMap<>();
+
+  @Option(
+      names = "--webhook-allow",
+      paramLabel = "CIDR",
+      split = ",",
+      description = "Private addresses that webhooks may reach.")
+  private @Nullable List<String> webhookAllow;
+
+  @Option(
+      names = "--log-retention-seconds",
+      paramLabel = "N",
+      description = "Least retention of the log (default: 300).")
+  private @Nullable Long logRetentionSeconds;
+
+  @Option(
+      names = "--replica-max-age-seconds",
+      paramLabel = "N",
+      description = "Age at which replicas drop events (default: no limit).")
+  private @Nullable Long replicaMaxAgeSeconds;
+
+  @Option(
+      names = "--replica-max-bytes",
+      paramLabel = "N",
+      description = "Size above which a query node drops its oldest events (default: no limit).")
+  private @Nullable Long replicaMaxBytes;
+
+  public LocalOptions setBasePort(int port) {
+    basePort = port;
+    return this;
+  }
+
+  public LocalOptions setPartitionCount(int count) {
+    partitionCount = count;
+    return this;
+  }
+
+  public LocalOptions setIngestNodeCount(int count) {
+    ingestNodeCount = count;
+    return this;
+  }
+
+  public LocalOptions setQueryNodeCount(int count) {
+    queryNodeCount = count;
+    return this;
+  }
+
+  /** Sets the engine of {@code blue} or {@code green}, or adds a log cluster of another name. */
+  public LocalOptions setEngine(String logCluster, String engine) {
+    engines.put(logCluster, engine);
+    return this;
+  }
+
+  public LocalOptions setWebhookAllow(List<String> ranges) {
+    webhookAllow = ranges;
+    return this;
+  }
+
+  public LocalOptions setLogRetentionSeconds(long seconds) {
+    logRetentionSeconds = seconds;
+    return this;
+  }
+
+  Topology buildTopology(Optional<Topology> existing) {
+    Map<String, String> logClusters =
+        mergeLogClusters(existing.map(Topology::logClusters).orElse(Map.of()));
+    List<NodeSpecification> nodes =
+        new ArrayList<>(existing.map(Topology::nodes).orElse(List.of()));
+    addNodes(nodes, Role.CONTROLLER, null, ZONES.size());
+    logClusters.keySet().forEach(name -> addNodes(nodes, Role.LOG, name, ZONES.size()));
+    addNodes(
+        nodes,
+        Role.INGEST,
+        null,
+        Objects.requireNonNullElse(ingestNodeCount, existing.isEmpty() ? 3 : 0));
+    addNodes(
+        nodes,
+        Role.QUERY,
+        null,
+        Objects.requireNonNullElse(queryNodeCount, existing.isEmpty() ? 3 : 0));
+    addNodes(
+        nodes,
+        Role.JOB,
+        null,
+        Objects.requireNonNullElse(jobNodeCount, existing.isEmpty() ? 2 : 0));
+    existing.ifPresent(
+        topology -> requireUnchanged("--partitions", partitionCount, topology.partitions()));
+    return new Topology(
+        selectValue(partitionCount, existing.map(Topology::partitions), 16),
+        logClusters,
+        false,
+        false,
+        selectValue(
+            logRetentionSeconds,
+            existing.map(Topology::logRetentionSeconds),
+            Topology.DEFAULT_LOG_RETENTION_SECONDS),
+        selectValue(replicaMaxAgeSeconds, existing.map(Topology::replicaMaxAgeSeconds), 0L),
+        selectValue(replicaMaxBytes, existing.map(Topology::replicaMaxBytes), 0L),
+        selectValue(webhookAllow, existing.map(Topology::webhookAllow), List.of()),
+        nodes);
+  }
+
+  private Map<String, String> mergeLogClusters(Map<String, String> existing) {
+    Map<String, String> requested = new LinkedHashMap<>(engines);
+    Optional.ofNullable(blueEngine).ifPresent(engine -> requested.put("blue", engine));
+    Optional.ofNullable(greenEngine).ifPresent(engine -> requested.put("green", engine));
+    requested.replaceAll((_, engine) -> LogEngine.findEngine(engine).name());
+    existing.forEach(
+        (name, engine) -> requireUnchanged("the engine of " + name, requested.get(name), engine));
+    Map<String, String> merged = new LinkedHashMap<>();
+    merged.put("blue", DEFAULT_ENGINE);
+    merged.put("green", DEFAULT_ENGINE);
+    merged.putAll(existing);
+    merged.putAll(requested);
+    return merged;
+  }
+
+  private void addNodes(
+      List<NodeSpecification> nodes, Role role, @Nullable String logCluster, int count) {
+    for (int index = 0; index < count; index++) {
+      String name = (logCluster != null ? logCluster : role.toString()) + "-" + (index + 1);
+      if (nodes.stream().noneMatch(node -> node.name().equals(name))) {
+        nodes.add(
+            new NodeSpecification(
+                name,
+                role,
+                ZONES.get(index % ZONES.size()),
+                "127.0.0.1",
+                nodes.isEmpty() ? basePort : null,
+                logCluster,
+                null));
+      }
+    }
+  }
+
+  private static <T> T selectValue(@Nullable T requested, Optional<T> existing, T defaultValue) {
+    return requested != null ? requested : existing.orElse(defaultValue);
+  }
+
+  private static void requireUnchanged(String option, @Nullable Object requested, Object existing) {
+    if (requested != null && !requested.equals(existing)) {
+      throw new InvalidInputException(
+          "%s cannot change from %s to %s in an existing cluster"
+              .formatted(option, existing, requested));
+    }
+  }
+}

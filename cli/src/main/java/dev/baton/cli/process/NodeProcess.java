@@ -1,0 +1,185 @@
+package dev.baton.cli.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.cli.config.NodeConfiguration;
+import dev.baton.cli.config.NodeFiles;
+import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.NodeThreads;
+import dev.baton.common.ConflictException;
+import dev.baton.common.Endpoint;
+import dev.baton.common.Futures;
+import dev.baton.common.Secrets;
+import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterConnection;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeContext;
+import dev.baton.node.NodeHealth;
+import dev.baton.node.NodeStatus;
+import dev.baton.transport.http.HttpException;
+import dev.baton.transport.http.HttpRequest;
+import dev.baton.transport.http.HttpResponse;
+import dev.baton.transport.http.HttpServer;
+import dev.baton.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every node runs whatever its role: ports, health, metrics, registration and shutdown. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  private final NodeFiles files;
+  private final NodeHealth health = new NodeHealth();
+  private final PrometheusMeterRegistry meters;
+  private final Deque<Service> shutdownOrder = new ConcurrentLinkedDeque<>();
+
+  public NodeProcess(NodeFiles files) {
+    this.files = files;
+    this.meters = NodeMetrics.createRegistry(files.resolveDataDirectory());
+  }
+
+  /** Runs the node until the process ends. SIGTERM stops it gracefully. */
+  public void runNode() throws IOException, InterruptedException {
+    // It holds customers' events, and the credentials of webhooks and log clusters.
+    Path dataDirectory =
+        Files.createDirectories(
+            files.resolveDataDirectory(),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try (FileChannel lockFile =
+        FileChannel.open(
+            dataDirectory.resolve("node.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new ConflictException("data_dir " + dataDirectory + " is in use by another process");
+      }
+      Runtime.getRuntime().addShutdownHook(new Thread(this::stopServices, "shutdown"));
+      startServices(dataDirectory);
+      Thread.currentThread().join();
+    }
+  }
+
+  private void startServices(Path dataDirectory) throws IOException {
+    NodeConfiguration configuration = files.configuration();
+    NodeSpecification self = configuration.findSelf();
+    ClusterConnection connection = files.openConnection(meters);
+    RpcServer rpc =
+        RpcServer.start(
+            new Endpoint(configuration.resolveBindHost(), self.rpcEndpoint().port()),
+            connection.access().credentials(),
+            connection.threads());
+    HttpServer http =
+        HttpServer.start(
+            new Endpoint(configuration.resolveBindHost(), self.clientEndpoint().port()),
+            files.findClientTlsFiles(),
+            NodeThreads.selectForHttp(self.role(), connection.threads()));
+    NodeContext node =
+        new NodeContext(
+            self.toNodeInfo(configuration.topology().clientTls()),
+            dataDirectory,
+            connection.access(),
+            http,
+            rpc,
+            health);
+    serveMonitoring(node);
+
+    Roles roles = new Roles(configuration, node, connection.threads(), shutdownOrder::push);
+    roles.startRole(() -> registerNode(node));
+    // Requests in flight finish before the role hands its partitions over.
+    shutdownOrder.push(http);
+    http.markStarted();
+    health.setPhase(NodeStatus.Phase.RUNNING);
+    LOG.info("Started {} node {} at {}", self.role(), self.name(), node.self().url());
+  }
+
+  private void serveMonitoring(NodeContext node) {
+
+    Gauge.builder("baton.node.ready", () -> health.getStatus().isReady() ? 1 : 0)
+        .description("1 if the node is ready")
+        .tags(
+            "node",
+            node.self().name(),
+            "role",
+            node.self().role().toString(),
+            "zone",
+            node.self().zone())
+        .register(meters);
+    node.rpc()
+        .addMethod(NodeStatus.METHOD, _ -> CompletableFuture.completedFuture(health.getStatus()));
+    node.http()
+        .addRoute(
+            "GET",
+            "/healthz",
+            _ ->
+                HttpResponse.ofJson(
+                    200, Map.of("name", node.self().name(), "pid", ProcessHandle.current().pid())));
+    node.http().addRoute("GET", "/readyz", _ -> reportReadiness());
+    node.http().addRoute("GET", "/metrics", this::reportMetrics);
+  }
+
+  private HttpResponse reportMetrics(HttpRequest request) {
+    NodeConfiguration configuration = files.configuration();
+    String token = KeyAuthenticator.findBearerToken(request);
+    boolean isAuthorized =
+        token != null
+            && List.of(configuration.metricsTokenHash(), configuration.adminTokenHash())
+                .contains(Secrets.hashSecret(token));
+    boolean isLocalCluster =
+        configuration.bindHost() == null && !configuration.topology().clientTls();
+    if (!isAuthorized && !isLocalCluster) {
+      throw new HttpException(401, "send the cluster's metrics_token in \"Authorization: Bearer\"");
+    }
+    return HttpResponse.of(
+        200, "text/plain; version=0.0.4; charset=utf-8", meters.scrape().getBytes(UTF_8));
+  }
+
+  private HttpResponse reportReadiness() {
+    NodeStatus status = health.getStatus();
+    if (!status.isReady()) {
+      throw new UnavailableException(
+          status.problems().isEmpty()
+              ? "the node is " + status.phase().name().toLowerCase(Locale.ROOT)
+              : String.join("; ", status.problems()));
+    }
+    return HttpResponse.ofJson(200, Map.of("ready", true));
+  }
+
+  private static void registerNode(NodeContext node) {
+    while (true) {
+      try {
+        Futures.awaitResult(
+            node.cluster()
+                .metadata()
+                .updateEntry(Tables.NODES, node.self().name(), _ -> node.self()));
+        return;
+      } catch (UnavailableException e) {
+        LOG.warn(
+            "Cannot register yet: {}. If they are running, check cluster_secret and the certificates.",
+            e.getMessage());
+      }
+    }
+  }
+
+  private void stopServices() {
+    LOG.info("Stopping");
+    health.setPhase(NodeStatus.Phase.STOPPING);
+    shutdownOrder.forEach(Service::close);
+    LOG.info("Stopped");
+  }
+}

@@ -1,0 +1,173 @@
+package dev.baton.cli.process;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.cli.config.NodeConfiguration;
+import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.Topology;
+import dev.baton.cli.console.WebConsole;
+import dev.baton.common.Service;
+import dev.baton.controller.ControlService;
+import dev.baton.controller.ControlSettings;
+import dev.baton.controller.zookeeper.MemberHistory;
+import dev.baton.controller.zookeeper.MetadataServer;
+import dev.baton.engine.LogEngine;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.engine.RegisteredSegmentStores;
+import dev.baton.ingest.IngestService;
+import dev.baton.jobs.JobService;
+import dev.baton.jobs.JobSettings;
+import dev.baton.jobs.RuleApi;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.LogClient;
+import dev.baton.metadata.protocol.MetadataProtocol;
+import dev.baton.metadata.registry.Role;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeContext;
+import dev.baton.query.QueryService;
+import dev.baton.replica.ReplicaHost;
+import dev.baton.replica.ReplicaSettings;
+import dev.baton.transport.NetworkThreads;
+import dev.baton.transport.rpc.RpcMethod;
+import dev.baton.writer.WriterService;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Wires the modules that make up each role. */
+final class Roles {
+  private static final RpcMethod<String, MemberHistory> READ_HISTORY =
+      RpcMethod.ofJson("metadata.history", String.class, MemberHistory.class);
+  private static final long HISTORY_TIMEOUT_MS = 1_000;
+
+  private final NodeConfiguration configuration;
+  private final Topology topology;
+  private final NodeContext node;
+  private final NetworkThreads rpcThreads;
+  private final Consumer<Service> onServiceStart;
+
+  Roles(
+      NodeConfiguration configuration,
+      NodeContext node,
+      NetworkThreads rpcThreads,
+      Consumer<Service> onServiceStart) {
+    this.rpcThreads = rpcThreads;
+    this.configuration = configuration;
+    this.topology = configuration.topology();
+    this.node = node;
+    this.onServiceStart = onServiceStart;
+  }
+
+  /** Starts the node's role. {@code registerNode} blocks until the controllers have a quorum. */
+  void startRole(Runnable registerNode) throws IOException {
+    Runnable startServices =
+        switch (node.self().role()) {
+          case CONTROLLER -> {
+            MetadataServer metadataServer = startMetadataServer();
+            yield () -> startController(metadataServer);
+          }
+          case LOG -> this::startLogServer;
+          case INGEST -> this::startIngestNode;
+          case QUERY -> this::startQueryNode;
+          case JOB -> this::startJobNode;
+        };
+    registerNode.run();
+    startServices.run();
+  }
+
+  private MetadataServer startMetadataServer() throws IOException {
+    List<NodeSpecification> controllers = topology.listNodes(Role.CONTROLLER);
+    MetadataServer.Settings settings =
+        new MetadataServer.Settings(
+            controllers.stream().map(NodeSpecification::toMetadataMember).toList(),
+            controllers.indexOf(configuration.findSelf()),
+            configuration.resolveBindHost(),
+            node.dataDirectory().resolve("metadata"),
+            node.cluster().credentials());
+    MetadataServer server =
+        trackService(
+            MetadataServer.start(
+                settings,
+                index ->
+                    node.cluster()
+                        .rpc()
+                        .call(
+                            controllers.get(index).rpcEndpoint(),
+                            READ_HISTORY,
+                            node.self().name(),
+                            HISTORY_TIMEOUT_MS)));
+    node.rpc().addMethod(MetadataProtocol.METHOD, server::handleRequest);
+    node.rpc()
+        .addMethod(
+            READ_HISTORY,
+            _ -> CompletableFuture.supplyAsync(server::readHistory, Thread::startVirtualThread));
+    node.health()
+        .addReadinessCheck(() ->
+            server.isServing()
+                ? List.of()
+                : List.of("no metadata quorum; a controller that starts waits for all others"));
+    return server;
+  }
+
+  private void startController(MetadataServer metadataServer) {
+    ControlSettings settings =
+        new ControlSettings(
+            configuration.adminTokenHash(),
+            topology.partitions(),
+            topology.logClusters().keySet().stream().map(topology::describeLogCluster).toList(),
+            TimeUnit.SECONDS.toMillis(topology.logRetentionSeconds()),
+            topology.nodes().stream().map(NodeSpecification::name).toList());
+    trackService(ControlService.start(node, openStores(), metadataServer::isLeader, settings));
+    WebConsole.addOperatorRoutes(node.http());
+  }
+
+  private void startLogServer() {
+    String logCluster = requireNonNull(node.self().logCluster());
+    LogServerSettings settings =
+        new LogServerSettings(
+            logCluster, configuration.resolveBindHost(), topology.listLogServers(logCluster));
+    trackService(
+        LogEngine.findEngine(topology.describeLogCluster(logCluster).engine())
+            .startServer(settings, node));
+  }
+
+  private void startIngestNode() {
+    KeyAuthenticator authenticator = new KeyAuthenticator(node);
+    WriterService writers =
+        trackService(WriterService.start(node, rpcThreads.selectProtocolLoop(), openStores()));
+    trackService(IngestService.start(node, authenticator, writers.log()));
+    node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
+  }
+
+  private void startQueryNode() {
+    KeyAuthenticator authenticator = new KeyAuthenticator(node);
+    ReplicaSettings settings =
+        new ReplicaSettings(
+            TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());
+    ReplicaHost replicas = trackService(ReplicaHost.start(node, openLog(), settings));
+    trackService(QueryService.start(node, authenticator, replicas));
+    node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
+    WebConsole.addCustomerRoutes(node.http());
+    trackService(RuleApi.start(node, authenticator, new JobSettings(topology.webhookAllow())));
+  }
+
+  private void startJobNode() {
+    trackService(JobService.start(node, openLog(), new JobSettings(topology.webhookAllow())));
+  }
+
+  private SegmentStores openStores() {
+    return trackService(new RegisteredSegmentStores(node.cluster()));
+  }
+
+  private PartitionedLog openLog() {
+    return trackService(LogClient.open(node.cluster(), openStores()));
+  }
+
+  private <S extends Service> S trackService(S service) {
+    onServiceStart.accept(service);
+    return service;
+  }
+}

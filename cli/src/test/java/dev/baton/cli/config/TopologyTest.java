@@ -1,0 +1,106 @@
+package dev.baton.cli.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopologyTest {
+  private static final Path EXAMPLE = Path.of("../deploy/topology.yaml");
+
+  @TempDir Path directory;
+
+  @Test
+  void encryptsByDefaultAndGivesColocatedNodesDistinctPorts() throws IOException {
+    Topology topology = parseTopology(Files.readString(EXAMPLE));
+
+    assertThat(topology.tls()).isTrue();
+    assertThat(topology.clientTls()).isTrue();
+    assertThat(topology.findNode("controller-1").port()).isEqualTo(9400);
+    assertThat(topology.findNode("job-1").port()).isEqualTo(9404);
+  }
+
+  @Test
+  void ignoresByteOrderMarkLineEndsAndLetterCase() throws IOException {
+    String clean = Files.readString(EXAMPLE);
+    String saved =
+        "\uFEFF"
+            + clean
+                .replace("\n", "\r\n")
+                .replace("role: ingest", "role: Ingest")
+                .replace("bookkeeper", "BookKeeper")
+                .replace("zone: a", "zone: A");
+
+    assertThat(parseTopology(saved)).isEqualTo(parseTopology(clean));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 256 | partitions: 0    | partitions 0 must be between 1 and 4096
+          partitions: 256 | partitions: many | line 2: partitions: value "many"
+          partitions: 256 | partition: 256   | partition: unsupported field
+          role: job       | role: worker     | nodes[15].role: value "worker"
+          name: job-2     | name: job-1      | "job-1" twice
+          name: job-2     | name: ../job     | name "../job"
+          zone: c         | zone: b          | role controller are in zones [a, b]
+          bookkeeper      | pulsar           | engine "pulsar"
+          """)
+  void errorNamesKeyAndValue(String original, String replacement, String expected)
+      throws IOException {
+    String text = Files.readString(EXAMPLE).replace(original, replacement);
+
+    assertThatThrownBy(() -> parseTopology(text))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 256           | partitions: 128 | partitions cannot change from 256 to 128
+          (.*controller-1.*\\n)(.*\\n) | $2$1            | the list of controllers cannot change
+          (.*green-1.*\\n)(.*\\n)      | $2$1            | servers of log cluster green cannot change
+          name: job-1               | $0, port: 9500  | job-1 would change from 9404 to 9500
+          """)
+  void refusesAnEditThatRunningNodesCannotFollow(
+      String pattern, String replacement, String expected) throws IOException {
+    String text = Files.readString(EXAMPLE).replace("green: bookkeeper", "green: kafka");
+    TopologyChange change =
+        new TopologyChange(
+            parseTopology(text), parseTopology(text.replaceFirst(pattern, replacement)));
+
+    assertThatThrownBy(change::requireCompatible)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void acceptsANewNodeAndANewHostForAController() throws IOException {
+    String text = Files.readString(EXAMPLE);
+    String edited =
+        text.replace("control-a", "control-d")
+            + "  - {name: ingest-4, role: ingest, zone: a, host: ingest-a.example.com}\n";
+
+    assertThatCode(
+            new TopologyChange(parseTopology(text), parseTopology(edited))::requireCompatible)
+        .doesNotThrowAnyException();
+  }
+
+  private Topology parseTopology(String text) throws IOException {
+    return ConfigurationFiles.readYaml(
+        Files.writeString(directory.resolve("topology.yaml"), text), Topology.class);
+  }
+}

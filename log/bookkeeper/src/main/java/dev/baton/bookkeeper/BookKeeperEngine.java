@@ -1,0 +1,35 @@
+package dev.baton.bookkeeper;
+
+import dev.baton.bookkeeper.client.LedgerStore;
+import dev.baton.bookkeeper.server.BookieSupervisor;
+import dev.baton.bookkeeper.server.DiskSpace;
+import dev.baton.bookkeeper.storage.EntryStore;
+import dev.baton.common.Service;
+import dev.baton.engine.LogEngine;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.log.segment.CloseSafeSegmentStore;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+
+/** Log clusters of embedded Apache BookKeeper bookies. */
+public final class BookKeeperEngine implements LogEngine {
+  @Override
+  public String name() {
+    return "bookkeeper";
+  }
+
+  @Override
+  public SegmentStore openStore(LogCluster logCluster, ClusterAccess cluster) {
+    return new CloseSafeSegmentStore(new LedgerStore(logCluster, cluster));
+  }
+
+  @Override
+  public Service startServer(LogServerSettings settings, NodeContext node) {
+    int bufferBytes =
+        Math.clamp(Runtime.getRuntime().maxMemory() / 4, EntryStore.MIN_BUFFER_BYTES, 1 << 30);
+    return BookieSupervisor.start(
+        settings, node, DiskSpace.ofDirectory(node.dataDirectory()), bufferBytes);
+  }
+}

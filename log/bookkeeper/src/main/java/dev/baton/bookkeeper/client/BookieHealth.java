@@ -1,0 +1,127 @@
+package dev.baton.bookkeeper.client;
+
+import dev.baton.bookkeeper.metadata.BookieStatus;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.HealthCheck.Outcome;
+import dev.baton.metadata.registry.LogCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Checks a log cluster by its list of bookies and by what each reports. */
+final class BookieHealth {
+
+  private static final long LOW_SPACE_BYTES = 2L << 30;
+
+  private final LogCluster logCluster;
+  private final List<Server> servers;
+  private final Map<String, BookieStatus> statuses;
+
+  BookieHealth(LogCluster logCluster, List<Server> servers, Map<String, BookieStatus> statuses) {
+    this.logCluster = logCluster;
+    this.servers = servers;
+    this.statuses = statuses;
+  }
+
+  List<HealthCheck> runChecks() {
+    if (servers.isEmpty()) {
+      return List.of(
+          new HealthCheck(
+              "reachability",
+              Outcome.FAILED,
+              "no log server of log cluster \"" + logCluster.name() + "\" has ever started",
+              "Start log nodes with that log cluster name at " + logCluster.address() + "."));
+    }
+    return List.of(checkZones(), checkReachability(), checkDurability(), checkFreeSpace());
+  }
+
+  private HealthCheck checkZones() {
+    Set<String> zones = listZones(_ -> true);
+    String detail = "%d log servers in zones %s".formatted(servers.size(), zones);
+    return zones.size() >= LedgerRecord.COPY_COUNT
+        ? HealthCheck.passed("zones", detail)
+        : new HealthCheck(
+            "zones",
+            Outcome.FAILED,
+            detail,
+            "Add log servers to \"" + logCluster.name() + "\" so that it spans 3 zones.");
+  }
+
+  private HealthCheck checkReachability() {
+    Predicate<Server> isReachable = server -> statuses.containsKey(server.name());
+    List<String> unreachable =
+        servers.stream()
+            .filter(isReachable.negate())
+            .map(server -> server.name() + " at " + server.endpoint())
+            .toList();
+    return unreachable.isEmpty()
+        ? HealthCheck.passed("reachability", "all log servers answer")
+        : new HealthCheck(
+            "reachability",
+            judgeQuorum(isReachable),
+            "no answer from " + String.join(", ", unreachable),
+            "Start these log servers, and check their addresses and credentials.");
+  }
+
+  private HealthCheck checkDurability() {
+    List<String> stale = listBookies(BookieStatus::staleDisk);
+    if (listZones(server -> stale.contains(server.name())).size() >= LedgerRecord.ACK_QUORUM) {
+      return new HealthCheck(
+          "durability",
+          Outcome.FAILED,
+          stale
+              + " have empty or old disks, so the ends of the open segments that they share are unknown",
+          "To go on without the records that only those disks had, create the file accept-data-loss in the data directories of these log servers.");
+    }
+    List<String> repairing =
+        listBookies(status -> status.staleDisk() || status.incompleteLedgerCount() > 0);
+    return repairing.isEmpty()
+        ? HealthCheck.passed("durability", "appends are fsynced in 2 of 3 zones")
+        : new HealthCheck(
+            "durability",
+            Outcome.WARNING,
+            repairing + " are copying records that they missed",
+            "Keep the other log servers running until the copy has finished.");
+  }
+
+  private HealthCheck checkFreeSpace() {
+    String remedy = "Free or add disk space, or lower the log's minimum retention.";
+    List<String> full = listBookies(status -> !status.writable());
+    if (!full.isEmpty()) {
+      return new HealthCheck(
+          "free_space",
+          judgeQuorum(server -> !full.contains(server.name())),
+          "the disks of " + full + " are full",
+          remedy);
+    }
+    List<String> low = listBookies(status -> status.freeBytes() < LOW_SPACE_BYTES);
+    long leastFreeBytes =
+        statuses.values().stream().mapToLong(BookieStatus::freeBytes).min().orElse(0);
+    return low.isEmpty()
+        ? HealthCheck.passed(
+            "free_space",
+            "each log server that answers has at least " + (leastFreeBytes >> 20) + " MiB free")
+        : new HealthCheck(
+            "free_space", Outcome.WARNING, low + " have less than 2 GiB free", remedy);
+  }
+
+  private Outcome judgeQuorum(Predicate<Server> isUsable) {
+    return listZones(isUsable).size() >= LedgerRecord.ACK_QUORUM ? Outcome.WARNING : Outcome.FAILED;
+  }
+
+  private Set<String> listZones(Predicate<Server> filter) {
+    return servers.stream()
+        .filter(filter)
+        .map(Server::zone)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private List<String> listBookies(Predicate<BookieStatus> filter) {
+    return statuses.values().stream().filter(filter).map(BookieStatus::name).sorted().toList();
+  }
+}

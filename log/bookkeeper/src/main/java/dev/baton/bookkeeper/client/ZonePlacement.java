@@ -1,0 +1,123 @@
+package dev.baton.bookkeeper.client;
+
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.common.UnavailableException;
+import dev.baton.engine.LogServerSettings;
+import io.netty.util.HashedWheelTimer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
+import org.apache.bookkeeper.client.BookiesHealthInfo;
+import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
+import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.feature.FeatureProvider;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.DNSToSwitchMapping;
+import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.apache.bookkeeper.stats.StatsLogger;
+
+/**
+ * Places a ledger on one bookie in each of three zones, and names a dead one where a zone has no
+ * other.
+ */
+public final class ZonePlacement implements EnsemblePlacementPolicy {
+  /**
+   * Spreads partitions over each zone's bookies, and over the zones if there are more than three.
+   */
+  static List<String> chooseBookies(
+      int partition, List<LogServerSettings.Server> servers, Predicate<String> isWritable) {
+    SortedMap<String, List<String>> bookiesByZone = new TreeMap<>();
+    servers.forEach(server ->
+        bookiesByZone.computeIfAbsent(server.zone(), _ -> new ArrayList<>()).add(server.name()));
+    if (bookiesByZone.size() < LedgerRecord.COPY_COUNT) {
+      throw new UnavailableException(
+          "a segment needs log servers in 3 zones, but the known zones are "
+              + bookiesByZone.keySet());
+    }
+    List<String> writableChoices = new ArrayList<>();
+    List<String> otherChoices = new ArrayList<>();
+    for (List<String> bookies : bookiesByZone.values()) {
+      List<String> writable = bookies.stream().filter(isWritable).toList();
+      if (writable.isEmpty()) {
+        otherChoices.add(bookies.get(Math.floorMod(partition, bookies.size())));
+      } else {
+        writableChoices.add(writable.get(Math.floorMod(partition, writable.size())));
+      }
+    }
+    Collections.rotate(writableChoices, partition);
+    return Stream.concat(writableChoices.stream(), otherChoices.stream())
+        .limit(LedgerRecord.COPY_COUNT)
+        .toList();
+  }
+
+  @Override
+  public PlacementResult<List<BookieId>> newEnsemble(
+      int ensembleSize,
+      int writeQuorumSize,
+      int ackQuorumSize,
+      Map<String, byte[]> customMetadata,
+      Set<BookieId> excluded) {
+    return PlacementResult.of(
+        TableLedgerManager.toEnsemble(TableLedgerManager.fromCustomMetadata(customMetadata)),
+        PlacementPolicyAdherence.MEETS_STRICT);
+  }
+
+  /** Refuses. The client asks only when two bookies have failed an append, which then fails. */
+  @Override
+  public PlacementResult<BookieId> replaceBookie(
+      int ensembleSize,
+      int writeQuorumSize,
+      int ackQuorumSize,
+      Map<String, byte[]> customMetadata,
+      List<BookieId> ensemble,
+      BookieId failed,
+      Set<BookieId> excluded)
+      throws BKNotEnoughBookiesException {
+    throw new BKNotEnoughBookiesException();
+  }
+
+  // The policy has no state, so the remaining methods do nothing.
+
+  @Override
+  public EnsemblePlacementPolicy initialize(
+      ClientConfiguration configuration,
+      Optional<DNSToSwitchMapping> racks,
+      HashedWheelTimer timer,
+      FeatureProvider features,
+      StatsLogger statistics,
+      BookieAddressResolver resolver) {
+    return this;
+  }
+
+  @Override
+  public void uninitalize() {}
+
+  @Override
+  public Set<BookieId> onClusterChanged(Set<BookieId> writable, Set<BookieId> readOnly) {
+    return Set.of();
+  }
+
+  @Override
+  public void registerSlowBookie(BookieId bookie, long entryId) {}
+
+  @Override
+  public WriteSet reorderReadSequence(
+      List<BookieId> ensemble, BookiesHealthInfo health, WriteSet order) {
+    return order;
+  }
+
+  @Override
+  public WriteSet reorderReadLACSequence(
+      List<BookieId> ensemble, BookiesHealthInfo health, WriteSet order) {
+    return order;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.baton.bookkeeper.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.client.EntryRange;
+import dev.baton.bookkeeper.client.StoredEntry;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.storage.EntryStore;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.TableCache;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Restores the third copy: finds the retained entries that this bookie lacks, because it was down,
+ * slow or wiped, and copies them from its peers. Open ledgers keep their writers. One thread runs
+ * it.
+ */
+final class LedgerRepairer {
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_ENTRY_COUNT = 1_024;
+  private static final int MAX_BYTES_PER_SECOND = 64 << 20;
+
+  private final String self;
+  private final TableCache<LedgerRecord> ledgers;
+  private final GuardedBookie bookie;
+  private final EntryStore storage;
+  private final LedgerGuard guard;
+  private final DiskIntegrity disk;
+  private final BookieConnections peers;
+  private final RateLimiter bandwidth = RateLimiter.create(MAX_BYTES_PER_SECOND);
+
+  /** By ledger: below this offset, every entry that any bookie has is stored here. */
+  private final Map<Long, Long> verifiedEnds = new HashMap<>();
+
+  private final Set<String> failedPeers = new HashSet<>();
+
+  /** The journal syncs in order, so this covers all earlier copies. */
+  private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
+
+  private volatile int incompleteLedgerCount;
+  private volatile boolean hasFinishedPass;
+
+  LedgerRepairer(
+      String self,
+      TableCache<LedgerRecord> ledgers,
+      GuardedBookie bookie,
+      EntryStore storage,
+      LedgerGuard guard,
+      DiskIntegrity disk,
+      BookieConnections peers) {
+    this.self = self;
+    this.ledgers = ledgers;
+    this.bookie = bookie;
+    this.storage = storage;
+    this.guard = guard;
+    this.disk = disk;
+    this.peers = peers;
+  }
+
+  /** Makes one pass over the ledgers that name this bookie. Blocks. */
+  void repairLedgers() {
+    List<LedgerRecord> assigned =
+        ledgers.listValues().stream().filter(ledger -> ledger.bookies().contains(self)).toList();
+    verifiedEnds
+        .keySet()
+        .retainAll(assigned.stream().map(LedgerRecord::ledgerId).collect(Collectors.toSet()));
+    failedPeers.clear();
+    List<LedgerRecord> incomplete =
+        assigned.stream().filter(ledger -> !verifyLedger(ledger, getTargetEnd(ledger))).toList();
+    endLimbo(assigned);
+    int remainingCount = incomplete.size();
+    incompleteLedgerCount = remainingCount;
+    for (LedgerRecord ledger : incomplete) {
+      if (repairLedger(ledger.ledgerId(), getTargetEnd(ledger))) {
+        incompleteLedgerCount = --remainingCount;
+      }
+    }
+    endLimbo(incomplete);
+    hasFinishedPass = true;
+  }
+
+  int getIncompleteLedgerCount() {
+    return incompleteLedgerCount;
+  }
+
+  boolean hasFinishedPass() {
+    return hasFinishedPass;
+  }
+
+  private long getTargetEnd(LedgerRecord ledger) {
+    long limboEnd =
+        guard.findBoundedLimbo(ledger.ledgerId()).map(LedgerGuard.Limbo::end).orElse(0L);
+    return ledger.isClosed()
+        ? ledger.end()
+        : Math.max(limboEnd, storage.getConfirmedEnd(ledger.ledgerId()));
+  }
+
+  /**
+   * Advances the ledger's verified end over stored entries, and returns whether it reached {@code
+   * targetEnd}.
+   */
+  private boolean verifyLedger(LedgerRecord ledger, long targetEnd) {
+    long ledgerId = ledger.ledgerId();
+    long verifiedEnd =
+        skipEntries(
+            ledgerId,
+            Math.max(ledger.trimOffset(), verifiedEnds.getOrDefault(ledgerId, 0L)),
+            targetEnd,
+            true);
+    verifiedEnds.put(ledgerId, verifiedEnd);
+
+    return verifiedEnd >= targetEnd;
+  }
+
+  /** Ends the limbo of the {@code candidates} that are closed, or verified up to their bound. */
+  private void endLimbo(List<LedgerRecord> candidates) {
+    Futures.awaitResult(lastCopy);
+    for (LedgerRecord ledger : candidates) {
+      long verifiedEnd = verifiedEnds.getOrDefault(ledger.ledgerId(), 0L);
+      if (ledger.isClosed()
+          || guard
+              .findBoundedLimbo(ledger.ledgerId())
+              .filter(limbo -> limbo.end() <= verifiedEnd)
+              .isPresent()) {
+        guard.clearLimbo(ledger.ledgerId());
+      }
+    }
+  }
+
+  /** Looks the ledger up for each batch, because it may be trimmed or deleted meanwhile. */
+  private boolean repairLedger(long ledgerId, long targetEnd) {
+    while (true) {
+      LedgerRecord ledger = ledgers.getValue(LedgerRecord.toKey(ledgerId)).orElse(null);
+      if (ledger == null || verifyLedger(ledger, targetEnd)) {
+        return true;
+      }
+      if (!bookie.isWritable()
+          || lastCopy.isCompletedExceptionally()
+          || !copyBatch(ledger, requireNonNull(verifiedEnds.get(ledgerId)), targetEnd)) {
+        return false;
+      }
+    }
+  }
+
+  /** Returns false if no running peer has the entry at {@code missingOffset}, and it may exist. */
+  private boolean copyBatch(LedgerRecord ledger, long missingOffset, long targetEnd) {
+    long gapEnd =
+        skipEntries(
+            ledger.ledgerId(),
+            missingOffset,
+            Math.min(targetEnd, missingOffset + MAX_BATCH_ENTRY_COUNT),
+            false);
+    for (String peer : ledger.listPeers(self)) {
+      List<StoredEntry> entries = readFromPeer(peer, ledger.ledgerId(), missingOffset, gapEnd);
+      if (!entries.isEmpty()) {
+        entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
+        bandwidth.acquire(
+            entries.stream()
+                .mapToInt(entry -> entry.header().length + entry.payload().length)
+                .sum());
+        return true;
+      }
+    }
+    if (!isAbsenceProven(ledger)) {
+      return false;
+    }
+    // No bookie has the entry: it was trimmed, or is a gap among appends that were never confirmed.
+    verifiedEnds.put(ledger.ledgerId(), missingOffset + 1);
+    return true;
+  }
+
+  private boolean isAbsenceProven(LedgerRecord ledger) {
+    if (!Collections.disjoint(failedPeers, ledger.bookies())) {
+      return false;
+    }
+    // A peer's disk may have been lost since the limbo was bounded.
+    return ledger.isClosed()
+        || !disk.isStale()
+        || disk.canProveEntryAbsent(
+            ledger.selectPeers(self, Futures.awaitResult(peers.readStatuses())));
+  }
+
+  private List<StoredEntry> readFromPeer(
+      String peer, long ledgerId, long fromOffset, long endOffset) {
+    try {
+      return failedPeers.contains(peer)
+          ? List.of()
+          : Futures.awaitResult(
+              peers.readEntries(
+                  peer, new EntryRange(ledgerId, fromOffset, endOffset, BATCH_BYTES, false)));
+    } catch (UnavailableException | CorruptDataException _) {
+      failedPeers.add(peer);
+      return List.of();
+    }
+  }
+
+  private long skipEntries(long ledgerId, long fromOffset, long endOffset, boolean areStored) {
+    long offset = fromOffset;
+    while (offset < endOffset && storage.containsEntry(ledgerId, offset) == areStored) {
+      offset++;
+    }
+    return offset;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.baton.bookkeeper.server;
+
+import static dev.baton.common.Futures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.client.EntryRange;
+import dev.baton.bookkeeper.client.StoredEntry;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentRecord;
+import dev.baton.log.segment.TestSegments;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+/** Bookies that lack entries, because of their disks or their downtime. */
+class LostEntriesTest extends BookieFaultFixture {
+  @Test
+  void emptyDiskCannotShortenASegment() throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(11);
+    bookies.stopBookie(1);
+    bookies.wipeDisk(1);
+    assertFenceWaitsForTheOnlyCopy(appended);
+  }
+
+  @Test
+  void oldDiskCannotShortenASegment() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    List<SegmentRecord> appended = appendAroundDiskCopy(oldDisk);
+    bookies.wipeDisk(1);
+    Files.move(oldDisk, bookies.getDisk(1));
+    assertFenceWaitsForTheOnlyCopy(appended);
+  }
+
+  @Test
+  void rollbackThatTheCounterMissesCannotShortenASegment() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    List<SegmentRecord> appended = appendAroundDiskCopy(oldDisk);
+    Files.copy(
+        bookies.getDisk(1).resolve("bookie/disk-counter"),
+        oldDisk.resolve("bookie/disk-counter"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    bookies.wipeDisk(1);
+    Files.move(oldDisk, bookies.getDisk(1));
+
+    assertFenceWaitsForTheOnlyCopy(appended);
+  }
+
+  @Test
+  void twoLostDisksBlockTheFenceUntilAnOperatorAcceptsTheLoss() throws Exception {
+    appendRecords(3);
+    bookies.stopBookie(2);
+    appendRecords(10);
+    for (int index = 0; index < 2; index++) {
+      bookies.stopBookie(index);
+      bookies.wipeDisk(index);
+    }
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertFenceKeepsFailing();
+    assertThat(awaitResult(otherStore.checkHealth()))
+        .anyMatch(check ->
+            check.outcome() == HealthCheck.Outcome.FAILED
+                && check.remedy().contains(DiskIntegrity.OVERRIDE_FILE));
+
+    for (int index = 0; index < 2; index++) {
+      Files.createFile(bookies.getDisk(index).resolve(DiskIntegrity.OVERRIDE_FILE));
+    }
+    assertThat(fenceWithRetries()).isLessThanOrEqualTo(3);
+    bookies.waitUntilReady(0);
+    assertThat(bookies.getDisk(0).resolve(DiskIntegrity.OVERRIDE_FILE)).doesNotExist();
+  }
+
+  @Test
+  void bookieOnACopiedDiskIsPartOfAQuorumOnceItIsReady() throws IOException {
+    appendRecords(5);
+    bookies.stopBookie(1);
+    Path copy = directory.resolve("copy");
+    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), copy.toFile());
+    bookies.wipeDisk(1);
+    Files.move(copy, bookies.getDisk(1));
+    bookies.startBookie(1);
+    bookies.waitUntilReady(1);
+    bookies.stopBookie(0);
+
+    assertThat(fenceWithRetries()).isEqualTo(5);
+  }
+
+  @Test
+  void twoRestartedBookiesWithTheirDisksAreAQuorum() {
+    appendRecords(5);
+    IntStream.range(0, 3).parallel().forEach(bookies::stopBookie);
+    bookies.startBookie(0);
+    bookies.startBookie(1);
+    assertThat(fenceWithRetries()).isEqualTo(5);
+    TestSegments.appendRecords(
+        awaitResult(otherStore.createSegment(TestSegments.createId())), 1, 10);
+  }
+
+  @Test
+  void openSegmentRegainsItsThirdCopyAfterDowntimeAndAfterAWipe() throws IOException {
+    List<SegmentRecord> appended = new ArrayList<>(appendRecords(100));
+    bookies.stopBookie(2);
+    appended.addAll(appendRecords(300));
+    bookies.startBookie(2);
+    appended.addAll(appendRecords(100));
+    bookies.waitUntilReady(2);
+    bookies.stopBookie(1);
+    bookies.wipeDisk(1);
+    bookies.startBookie(1);
+    appended.addAll(appendRecords(100));
+    bookies.waitUntilReady(1);
+    BookieConnections connections = bookies.openConnections();
+    for (String bookie : List.of("blue-1", "blue-2")) {
+      List<StoredEntry> stored = new ArrayList<>();
+      for (int offset = 0; offset < 600; offset += 200) {
+        stored.addAll(
+            awaitResult(
+                connections.readEntries(
+                    bookie,
+                    new EntryRange(
+                        LedgerRecord.toLedgerId(id), offset, offset + 200, 1 << 20, false))));
+      }
+      assertThat(stored)
+          .extracting(StoredEntry::payload)
+          .containsExactlyElementsOf(appended.stream().map(SegmentRecord::bytes).toList());
+    }
+  }
+
+  @Test
+  void refusesToStartOnTheDiskOfAnotherBookie() throws IOException {
+    bookies.stopBookie(0);
+    bookies.stopBookie(1);
+    bookies.wipeDisk(1);
+    Files.move(bookies.getDisk(0), bookies.getDisk(1));
+    assertThatThrownBy(() -> bookies.startBookie(1))
+        .hasMessageContaining("another log server or cluster than blue-1");
+  }
+
+  /**
+   * Copies the disk of bookie 1 after one record, appends ten more without bookie 2, and stops
+   * both.
+   */
+  private List<SegmentRecord> appendAroundDiskCopy(Path oldDisk) throws IOException {
+    List<SegmentRecord> appended = new ArrayList<>(appendRecords(1));
+    bookies.stopBookie(1);
+    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), oldDisk.toFile());
+    bookies.startBookie(1);
+    bookies.stopBookie(2);
+    appended.addAll(appendRecords(10));
+    bookies.stopBookie(1);
+    return appended;
+  }
+
+  private void assertFenceKeepsFailing() throws InterruptedException {
+    for (int waitedMs = 0;
+        waitedMs < BookieConnections.APPEND_TIMEOUT_MS + 2_500;
+        waitedMs += 500) {
+      assertThatThrownBy(() -> awaitResult(otherStore.fenceSegment(id)))
+          .isInstanceOf(UnavailableException.class);
+      Thread.sleep(500);
+    }
+  }
+
+  /** Bookie 0 has the records, bookie 1 has lost them, and bookie 2 never had them. */
+  private void assertFenceWaitsForTheOnlyCopy(List<SegmentRecord> appended)
+      throws InterruptedException {
+    bookies.stopBookie(0);
+    bookies.startBookie(2);
+    // A second start must not make the stale disk look current.
+    bookies.startBookie(1);
+    bookies.stopBookie(1);
+    bookies.startBookie(1);
+    assertFenceKeepsFailing();
+    assertThat(bookies.listProblems(1)).isNotEmpty();
+    bookies.startBookie(0);
+    assertThat(fenceWithRetries()).isEqualTo(TestSegments.getEnd(appended));
+    TestSegments.assertReadable(otherStore, id, appended);
+  }
+}

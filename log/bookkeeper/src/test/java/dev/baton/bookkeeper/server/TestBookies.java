@@ -1,0 +1,167 @@
+package dev.baton.bookkeeper.server;
+
+import static dev.baton.common.Conditions.waitUntil;
+
+import dev.baton.bookkeeper.BookKeeperEngine;
+import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.storage.EntryStore;
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.Endpoint;
+import dev.baton.common.Service;
+import dev.baton.common.TestPorts;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.InMemoryMetadataStore;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import dev.baton.node.NodeHealth;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+
+/**
+ * Real bookies in this JVM, on real sockets and disks, with metadata in memory. Bookie {@code i} is
+ * in zone {@code i % 3}.
+ */
+final class TestBookies implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final LogCluster LOG_CLUSTER =
+      new LogCluster("blue", "bookkeeper", "127.0.0.1:1", Map.of(), false);
+
+  final MetadataStore metadata = new InMemoryMetadataStore();
+  private final Path directory;
+  private final ClusterCredentials credentials;
+  private final List<Server> servers = new ArrayList<>();
+  private final Map<Integer, Service> running = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeHealth> health = new ConcurrentHashMap<>();
+  private final Set<Integer> fullDisks = ConcurrentHashMap.newKeySet();
+  private final List<Service> clients = new ArrayList<>();
+
+  TestBookies(Path directory, int count) {
+    this(directory, count, new ClusterCredentials("secret", null));
+  }
+
+  TestBookies(Path directory, int count, ClusterCredentials credentials) {
+    this.directory = directory;
+    this.credentials = credentials;
+    for (int index = 0; index < count; index++) {
+      Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
+      servers.add(new Server("blue-" + index, "zone-" + index % 3, endpoint, endpoint));
+    }
+    IntStream.range(0, count).parallel().forEach(this::startBookie);
+  }
+
+  SegmentStore openStore() {
+    return openStore("", credentials);
+  }
+
+  SegmentStore openStore(String zone, ClusterCredentials clientCredentials) {
+    SegmentStore store =
+        new BookKeeperEngine().openStore(LOG_CLUSTER, createAccess(zone, clientCredentials));
+    clients.add(store);
+    return store;
+  }
+
+  BookieConnections openConnections() {
+    BookieConnections connections =
+        new BookieConnections(LOG_CLUSTER.name(), createAccess("", credentials));
+    clients.add(connections);
+    return connections;
+  }
+
+  void startBookie(int index) {
+    Server server = servers.get(index);
+    health.put(index, new NodeHealth());
+    NodeContext node =
+        new NodeContext(
+            new NodeInfo(
+                server.name(), Role.LOG, server.zone(), server.endpoint(), "", LOG_CLUSTER.name()),
+            getDisk(index),
+            createAccess(server.zone(), credentials),
+            null,
+            null,
+            health.get(index));
+    running.put(
+        index,
+        BookieSupervisor.start(
+            new LogServerSettings(LOG_CLUSTER.name(), "127.0.0.1", servers),
+            node,
+            new DiskSpace(() -> fullDisks.contains(index) ? 0 : 1L << 40, 1L << 30),
+            EntryStore.MIN_BUFFER_BYTES));
+  }
+
+  void stopBookie(int index) {
+    running.remove(index).close();
+  }
+
+  /**
+   * Replaces the bookie with a port that accepts connections and never reads, as a frozen process's
+   * does.
+   */
+  void freezeBookie(int index) throws IOException {
+    stopBookie(index);
+    ServerSocket port =
+        new ServerSocket(
+            servers.get(index).endpoint().port(), 100, InetAddress.getLoopbackAddress());
+    running.put(index, () -> IOUtils.closeQuietly(port));
+  }
+
+  void restartAllBookies() {
+    IntStream.range(0, servers.size()).parallel().forEach(this::stopBookie);
+    IntStream.range(0, servers.size()).parallel().forEach(this::startBookie);
+  }
+
+  void wipeDisk(int index) throws IOException {
+    FileUtils.deleteDirectory(getDisk(index).toFile());
+  }
+
+  Path getDisk(int index) {
+    return directory.resolve(servers.get(index).name());
+  }
+
+  void setDiskFull(int index, boolean isFull) {
+    if (isFull) {
+      fullDisks.add(index);
+    } else {
+      fullDisks.remove(index);
+    }
+    waitUntil(
+        "the bookie notices",
+        TIMEOUT,
+        () -> listProblems(index).toString().contains("disk is full") == isFull);
+  }
+
+  List<String> listProblems(int index) {
+    return health.get(index).getStatus().problems();
+  }
+
+  void waitUntilReady(int index) {
+    waitUntil("bookie " + index + " is ready", TIMEOUT, () -> listProblems(index).isEmpty());
+  }
+
+  @Override
+  public void close() {
+    Stream.concat(clients.stream(), running.values().stream()).parallel().forEach(Service::close);
+  }
+
+  private ClusterAccess createAccess(String zone, ClusterCredentials accessCredentials) {
+    return new ClusterAccess(zone, accessCredentials, metadata, null, new SimpleMeterRegistry());
+  }
+}

@@ -1,0 +1,182 @@
+package dev.baton.logclient;
+
+import dev.baton.common.DeadlineTimer;
+import dev.baton.common.EventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.Position;
+import dev.baton.logclient.protocol.AppendReply;
+import dev.baton.logclient.protocol.AppendRequest;
+import dev.baton.logclient.protocol.Ownership;
+import dev.baton.logclient.protocol.SendOrder;
+import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.logclient.protocol.WriterTransport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds this process's batches for one partition until they are acked or expire. They are pipelined
+ * to the writer. After any failure or a change of writer, all unacked ones are sent again in their
+ * original order; while failures last, only the first is. Confined to its loop.
+ */
+final class PartitionForwarder {
+  private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
+  private static final long MIN_BACKOFF_MS = 5;
+  private static final long CHECK_INTERVAL_MS = 100;
+  private static final long LOOKUP_AFTER_MS = 700;
+
+  /** A batch, and the monotonic times at which it arrived and after which it is never sent. */
+  record HeldBatch(Batch batch, long arrivalMs, long deadlineMs, CompletableFuture<Position> ack) {}
+
+  private final EventLoop loop;
+  private final WriterTransport transport;
+  private final WriterDirectory directory;
+  private final WriterLookup lookup;
+  private final int partition;
+  private final long senderId;
+  private final DeadlineTimer timer;
+  private final Deque<HeldBatch> inFlight = new ArrayDeque<>();
+  private final Deque<HeldBatch> unsent = new ArrayDeque<>();
+  private Ownership target = Ownership.UNKNOWN;
+  private long bytesInFlight;
+  private long requestCount;
+
+  /** Rises whenever the batches in flight return to {@link #unsent}. */
+  private long generation;
+
+  private long backoffMs;
+  private long nextSendMs = Long.MIN_VALUE;
+  private long logTimeMs;
+  private String lastProblem = "it has no writer yet";
+
+  PartitionForwarder(
+      EventLoop loop,
+      WriterTransport transport,
+      WriterDirectory directory,
+      WriterLookup lookup,
+      int partition,
+      long senderId) {
+    this.senderId = senderId;
+    this.loop = loop;
+    this.transport = transport;
+    this.directory = directory;
+    this.lookup = lookup;
+    this.partition = partition;
+    this.timer = new DeadlineTimer(loop, this::checkHeldBatches);
+    directory.setListener(partition, () -> loop.execute(this::sendBatches));
+  }
+
+  void addBatch(HeldBatch held) {
+    unsent.add(held);
+    sendBatches();
+  }
+
+  private void sendBatches() {
+    updateTarget();
+    long nowMs = loop.monotonicMs();
+    while (!unsent.isEmpty() && nowMs >= nextSendMs && hasSendCapacity()) {
+      HeldBatch held = unsent.removeFirst();
+      expireIfOverdue(held, nowMs);
+      if (!held.ack().isDone()) {
+        sendBatch(held, held.deadlineMs() - nowMs);
+      }
+    }
+    if (!unsent.isEmpty() || !inFlight.isEmpty()) {
+      timer.runNoLaterThan(nextSendMs > nowMs ? nextSendMs : nowMs + CHECK_INTERVAL_MS);
+    }
+  }
+
+  private boolean hasSendCapacity() {
+    return !target.equals(Ownership.UNKNOWN)
+        && (inFlight.isEmpty() || (backoffMs == 0 && bytesInFlight < MAX_BYTES_IN_FLIGHT));
+  }
+
+  private void updateTarget() {
+    Ownership ownership = directory.getOwnership(partition);
+    if (!ownership.writer().equals(target.writer())) {
+      requeueBatches();
+      backoffMs = 0;
+      nextSendMs = Long.MIN_VALUE;
+      lastProblem = "";
+    }
+    target = ownership;
+  }
+
+  private void sendBatch(HeldBatch held, long timeoutMs) {
+    long sentGeneration = generation;
+    SendOrder order = new SendOrder(senderId, requestCount++, !inFlight.isEmpty());
+    inFlight.add(held);
+    bytesInFlight += held.batch().payload().length;
+    loop.onCompletion(
+        transport.callNode(
+            target.writer(),
+            WriterMethods.APPEND,
+            new AppendRequest(partition, order, logTimeMs, held.batch()),
+            timeoutMs),
+        reply -> handleReply(held, sentGeneration, reply),
+        failure ->
+            handleReply(
+                held,
+                sentGeneration,
+                new AppendReply.Retry(0, Ownership.UNKNOWN, String.valueOf(failure.getMessage()))));
+  }
+
+  private void handleReply(HeldBatch held, long sentGeneration, AppendReply reply) {
+    logTimeMs = Math.max(logTimeMs, reply.logTimeMs());
+    switch (reply) {
+      case AppendReply.Acked acked -> {
+        if (sentGeneration == generation) {
+          inFlight.remove(held);
+          bytesInFlight -= held.batch().payload().length;
+          backoffMs = 0;
+          lastProblem = "";
+        }
+        held.ack().complete(acked.position());
+      }
+      case AppendReply.Retry retry -> {
+        directory.offerOwnership(partition, retry.ownership());
+        if (sentGeneration == generation) {
+          requeueBatches();
+          backoffMs = Math.clamp(2 * backoffMs, MIN_BACKOFF_MS, CHECK_INTERVAL_MS);
+          nextSendMs = loop.monotonicMs() + backoffMs;
+          lastProblem = retry.reason();
+        }
+      }
+    }
+    sendBatches();
+  }
+
+  private void requeueBatches() {
+    generation++;
+    bytesInFlight = 0;
+    while (!inFlight.isEmpty()) {
+      unsent.addFirst(inFlight.removeLast());
+    }
+  }
+
+  private void checkHeldBatches() {
+    long nowMs = loop.monotonicMs();
+    HeldBatch oldest = inFlight.isEmpty() ? unsent.peekFirst() : inFlight.getFirst();
+    if (oldest != null && nowMs - oldest.arrivalMs() >= LOOKUP_AFTER_MS) {
+      lookup.requestLookup(partition);
+    }
+    inFlight.forEach(held -> expireIfOverdue(held, nowMs));
+    unsent.forEach(held -> expireIfOverdue(held, nowMs));
+    unsent.removeIf(held -> held.ack().isDone());
+    sendBatches();
+  }
+
+  private void expireIfOverdue(HeldBatch held, long nowMs) {
+    if (nowMs >= held.deadlineMs()) {
+      held.ack()
+          .completeExceptionally(
+              new UnavailableException(
+                  "partition %d did not confirm the batch within %d ms%s"
+                      .formatted(
+                          partition,
+                          held.deadlineMs() - held.arrivalMs(),
+                          lastProblem.isEmpty() ? "" : ": " + lastProblem)));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.baton.logclient;
+
+import dev.baton.common.Cancellable;
+import dev.baton.common.EventLoop;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.log.format.BinaryFields;
+import dev.baton.log.read.PartitionReader;
+import dev.baton.log.read.ReadScheduler;
+import dev.baton.log.read.ReaderContext;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.RouteStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.logclient.protocol.WriterTransport;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.MetadataRouteStore;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * The log of a process, which reaches the writers wherever they are. Once created, it needs no
+ * controller. Its state is confined to the loop that it is given.
+ */
+public final class RemotePartitionedLog implements PartitionedLog, Service {
+  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private final EventLoop loop;
+  private final long senderId;
+  private final TableCache<ClusterSettings> settings;
+  private final WriterTransport transport;
+  private final WriterDirectory directory;
+  private final WriterLookup producerLookup;
+  private final ReaderContext readerContext;
+  private final Cancellable routeSubscription;
+  private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
+  private long heldBytes;
+
+  /** Blocks until the routes, placements and nodes have loaded. */
+  public RemotePartitionedLog(
+      EventLoop loop, RandomGenerator random, ClusterAccess cluster, SegmentStores stores) {
+    TableCache<Route> routes = cluster.awaitTable(Tables.ROUTES);
+    this.loop = loop;
+    this.settings = cluster.awaitTable(Tables.SETTINGS);
+    this.senderId = random.nextLong();
+    this.transport = new WriterTransport(loop, cluster);
+    this.directory = new WriterDirectory();
+    TableCache<Placement> placements = cluster.awaitTable(Tables.PLACEMENTS);
+    this.producerLookup =
+        new WriterLookup(loop, transport, WriterMethods.LOOKUP, directory, placements);
+    WriterLookup readerLookup =
+        new WriterLookup(loop, transport, WriterMethods.TAIL, directory, placements);
+    this.readerContext =
+        new ReaderContext(
+            loop,
+            stores,
+            new MetadataRouteStore(cluster.metadata(), routes),
+            new TailPoller(loop, transport, directory, readerLookup),
+            new ReadScheduler(loop));
+    this.routeSubscription =
+        routes.addListener(key ->
+            loop.execute(() ->
+                routes
+                    .getValue(key)
+                    .map(Route::currentSegment)
+                    .ifPresent(directory::offerSegment)));
+  }
+
+  public WriterTransport transport() {
+    return transport;
+  }
+
+  public WriterDirectory directory() {
+    return directory;
+  }
+
+  public RouteStore routes() {
+    return readerContext.routes();
+  }
+
+  @Override
+  public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+    if (batch.payload().length > Batch.MAX_PAYLOAD_BYTES) {
+      return CompletableFuture.failedFuture(
+          new InvalidInputException(
+              "the batch has %d bytes; the limit is %d"
+                  .formatted(batch.payload().length, Batch.MAX_PAYLOAD_BYTES)));
+    }
+    long nowMs = loop.monotonicMs();
+    PartitionForwarder.HeldBatch held =
+        new PartitionForwarder.HeldBatch(
+            batch, nowMs, nowMs + timeoutMs, new CompletableFuture<>());
+    loop.execute(() -> holdBatch(partition, held));
+    return held.ack().copy();
+  }
+
+  @Override
+  public PartitionCursor openCursor(int partition, Checkpoint from) {
+    boolean isSystemPartition =
+        settings
+            .getValue(Tables.SINGLETON_KEY)
+            .filter(cluster -> partition >= cluster.partitionCount())
+            .isPresent();
+    return new PartitionReader(readerContext, partition, from, isSystemPartition);
+  }
+
+  @Override
+  public void close() {
+    routeSubscription.cancel();
+  }
+
+  private void holdBatch(int partition, PartitionForwarder.HeldBatch held) {
+    if (heldBytes >= MAX_HELD_BYTES) {
+      held.ack()
+          .completeExceptionally(
+              new UnavailableException(
+                  "this node already holds " + heldBytes + " unconfirmed bytes"));
+      return;
+    }
+    int byteCount = BinaryFields.measureBatch(held.batch());
+    heldBytes += byteCount;
+    held.ack().whenComplete((_, _) -> heldBytes -= byteCount);
+    forwarders
+        .computeIfAbsent(
+            partition,
+            _ ->
+                new PartitionForwarder(
+                    loop, transport, directory, producerLookup, partition, senderId))
+        .addBatch(held);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.baton.logclient.protocol;
+
+import dev.baton.log.format.BinaryFields;
+import dev.baton.log.format.BinaryValue;
+import dev.baton.log.state.StateDelta;
+import dev.baton.transport.rpc.Codec;
+import dev.baton.transport.rpc.RpcMethod;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls that ingest nodes serve. A list of requests gets a list of replies in the same order.
+ */
+public final class WriterMethods {
+  /** The first byte of a lookup. An append starts with its partition, which is not negative. */
+  static final byte LOOKUP_TAG = -1;
+
+  public static final RpcMethod<AppendRequest, AppendReply> APPEND =
+      new RpcMethod<>(
+          "writer.append",
+          createCodec(AppendRequest::readFrom),
+          createCodec(AppendReply::readFrom));
+
+  /**
+   * {@link #TAIL} on the connections of {@link #APPEND}. A connection serves one method name, and a
+   * second mesh between all ingest nodes would be opened just when a zone has failed.
+   */
+  public static final RpcMethod<List<TailRequest>, List<TailReply>> LOOKUP =
+      new RpcMethod<>(
+          APPEND.name(),
+          new Codec<>(
+              requests ->
+                  encodeMessage(
+                      1 + BinaryFields.measureList(requests),
+                      buffer -> BinaryFields.writeList(buffer.put(LOOKUP_TAG), requests)),
+              bytes ->
+                  BinaryFields.readList(ByteBuffer.wrap(bytes).position(1), TailRequest::readFrom)),
+          createListCodec(TailReply::readFrom));
+
+  public static final RpcMethod<List<TailRequest>, List<TailReply>> TAIL =
+      new RpcMethod<>(
+          "writer.tail",
+          createListCodec(TailRequest::readFrom),
+          createListCodec(TailReply::readFrom));
+  public static final RpcMethod<List<HeartbeatRequest>, List<HeartbeatReply>> HEARTBEAT =
+      new RpcMethod<>(
+          "writer.heartbeat",
+          createListCodec(HeartbeatRequest::readFrom),
+          createListCodec(HeartbeatReply::readFrom));
+  public static final RpcMethod<SealRequest, StateDelta> SEAL =
+      new RpcMethod<>(
+          "writer.seal", Codec.ofJson(SealRequest.class), createCodec(StateDelta::readFrom));
+
+  private WriterMethods() {}
+
+  private static <T extends BinaryValue> Codec<T> createCodec(Function<ByteBuffer, T> reader) {
+    return new Codec<>(
+        value -> encodeMessage(value.encodedBytes(), value::writeTo),
+        bytes -> reader.apply(ByteBuffer.wrap(bytes)));
+  }
+
+  private static <T extends BinaryValue> Codec<List<T>> createListCodec(
+      Function<ByteBuffer, T> reader) {
+    return new Codec<>(
+        values ->
+            encodeMessage(
+                BinaryFields.measureList(values), buffer -> BinaryFields.writeList(buffer, values)),
+        bytes -> BinaryFields.readList(ByteBuffer.wrap(bytes), reader));
+  }
+
+  private static byte[] encodeMessage(int byteCount, Consumer<ByteBuffer> writer) {
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    writer.accept(buffer);
+    return buffer.array();
+  }
+}

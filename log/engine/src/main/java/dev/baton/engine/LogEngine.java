@@ -1,0 +1,37 @@
+package dev.baton.engine;
+
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Service;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/** A kind of log cluster. Implementations are found by {@link java.util.ServiceLoader}. */
+public interface LogEngine {
+  /** Returns the lower-case name by which users select the engine. */
+  String name();
+
+  /** Creates a client. It may block briefly, and succeeds while the servers are down. */
+  SegmentStore openStore(LogCluster logCluster, ClusterAccess cluster);
+
+  /** Starts one log server in this process. It may block until the server runs. */
+  Service startServer(LogServerSettings settings, NodeContext node);
+
+  /** Returns the engine called {@code name}, or throws {@link InvalidInputException}. */
+  static LogEngine findEngine(String name) {
+    List<LogEngine> engines =
+        ServiceLoader.load(LogEngine.class, LogEngine.class.getClassLoader()).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
+    return engines.stream()
+        .filter(engine -> engine.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new InvalidInputException(
+                "engine \"%s\" is not one of %s"
+                    .formatted(name, engines.stream().map(LogEngine::name).toList())));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.baton.engine;
+
+import dev.baton.common.Cancellable;
+import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Keeps one client for each registered log cluster that is not retired. Thread-safe. */
+public final class RegisteredSegmentStores implements SegmentStores, Service {
+  private record Client(LogCluster logCluster, CompletableFuture<SegmentStore> store) {}
+
+  private static final Executor BLOCKING_EXECUTOR =
+      task -> Thread.ofPlatform().name("log-cluster-client").daemon().start(task);
+
+  private final ClusterAccess cluster;
+  private final TableCache<LogCluster> logClusters;
+  private final Map<String, Client> clients = new HashMap<>();
+  private final Cancellable subscription;
+
+  /** Blocks until the registry has loaded. Clients open at registration, ahead of any switch. */
+  public RegisteredSegmentStores(ClusterAccess cluster) {
+    this.cluster = cluster;
+    this.logClusters = cluster.awaitTable(Tables.LOG_CLUSTERS);
+    this.subscription = logClusters.addListener(name -> getStore(name));
+  }
+
+  @Override
+  public synchronized CompletableFuture<SegmentStore> getStore(String name) {
+    LogCluster logCluster = logClusters.getValue(name).orElse(null);
+    Client client = clients.get(name);
+    if (client != null) {
+      if (client.logCluster().equals(logCluster) && !client.store().isCompletedExceptionally()) {
+        return client.store();
+      }
+      clients.remove(name);
+      client.store().thenAcceptAsync(SegmentStore::close, BLOCKING_EXECUTOR);
+    }
+    if (logCluster == null || logCluster.retired()) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("log cluster \"" + name + "\" is retired or not registered"));
+    }
+    CompletableFuture<SegmentStore> store =
+        CompletableFuture.supplyAsync(
+            () -> LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster),
+            BLOCKING_EXECUTOR);
+    clients.put(name, new Client(logCluster, store));
+    return store;
+  }
+
+  @Override
+  public synchronized void close() {
+    subscription.cancel();
+    clients
+        .values()
+        .forEach(client -> client.store().thenAcceptAsync(SegmentStore::close, BLOCKING_EXECUTOR));
+    clients.clear();
+  }
+}

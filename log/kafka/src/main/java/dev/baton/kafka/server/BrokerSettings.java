@@ -1,0 +1,133 @@
+package dev.baton.kafka.server;
+
+import dev.baton.common.ClusterCredentials;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.kafka.client.FailureTimeouts;
+import dev.baton.kafka.client.PeerSecurity;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The Kafka configuration of one log node. The first server of each of three zones is also a KRaft
+ * controller.
+ */
+final class BrokerSettings {
+  static final String CONTROLLER_LISTENER = "CONTROLLER";
+
+  private BrokerSettings() {}
+
+  static int getNodeId(LogServerSettings settings, Server server) {
+    return settings.servers().indexOf(server) + 1;
+  }
+
+  static Map<String, String> createProperties(
+      LogServerSettings settings, Server self, Path logDirectory, ClusterCredentials credentials) {
+    Map<String, String> properties =
+        new HashMap<>(
+            Map.of(
+                "node.id",
+                Integer.toString(getNodeId(settings, self)),
+                "broker.rack",
+                self.zone(),
+                "log.dirs",
+                logDirectory.toString(),
+                "auto.create.topics.enable",
+                "false"));
+    FailureTimeouts.SETTINGS.forEach((key, timeoutMs) -> properties.put(key, timeoutMs.toString()));
+    // After a network cut, these replace the connections that TCP would retry only much later.
+    properties.put("socket.connection.setup.timeout.ms", "1000");
+    properties.put("socket.connection.setup.timeout.max.ms", "2000");
+    properties.put("replica.socket.timeout.ms", "5000");
+    addListeners(properties, settings, self);
+    addSecurity(properties, credentials);
+    addResourceLimits(properties);
+    return properties;
+  }
+
+  private static void addListeners(
+      Map<String, String> properties, LogServerSettings settings, Server self) {
+    Map<String, Server> firstByZone = new LinkedHashMap<>();
+    settings.servers().forEach(server -> firstByZone.putIfAbsent(server.zone(), server));
+    List<Server> voters = firstByZone.values().stream().limit(3).toList();
+    properties.put(
+        "controller.quorum.voters",
+        voters.stream()
+            .map(voter -> getNodeId(settings, voter) + "@" + voter.coordinationEndpoint())
+            .collect(Collectors.joining(",")));
+    properties.put("process.roles", voters.contains(self) ? "broker,controller" : "broker");
+    String controllerListener =
+        ",%s://%s:%d"
+            .formatted(
+                CONTROLLER_LISTENER, settings.bindHost(), self.coordinationEndpoint().port());
+    properties.put(
+        "listeners",
+        "BROKER://"
+            + settings.bindHost()
+            + ":"
+            + self.endpoint().port()
+            + (voters.contains(self) ? controllerListener : ""));
+    properties.put(
+        "advertised.listeners",
+        "BROKER://"
+            + self.endpoint()
+            + (voters.contains(self)
+                ? "," + CONTROLLER_LISTENER + "://" + self.coordinationEndpoint()
+                : ""));
+    properties.put("inter.broker.listener.name", "BROKER");
+    properties.put("controller.listener.names", CONTROLLER_LISTENER);
+    // By default a broker exits if the other nodes start more than a minute after it.
+    properties.put("initial.broker.registration.timeout.ms", Integer.toString(Integer.MAX_VALUE));
+  }
+
+  private static void addSecurity(Map<String, String> properties, ClusterCredentials credentials) {
+    properties.putAll(PeerSecurity.createTlsProperties(credentials));
+    properties.put(
+        "listener.security.protocol.map",
+        "BROKER:%1$s,%2$s:%1$s"
+            .formatted(PeerSecurity.getProtocol(credentials), CONTROLLER_LISTENER));
+    for (String key :
+        List.of(
+            "sasl.enabled.mechanisms",
+            "sasl.mechanism.inter.broker.protocol",
+            "sasl.mechanism.controller.protocol")) {
+      properties.put(key, "PLAIN");
+    }
+    for (String prefix : List.of("listener.name.broker.", "listener.name.controller.")) {
+      properties.put(prefix + "plain.sasl.jaas.config", PeerSecurity.createLoginEntry(credentials));
+      properties.put(prefix + "ssl.client.auth", "required");
+    }
+  }
+
+  private static void addResourceLimits(Map<String, String> properties) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // Request and fetcher threads mostly wait for fsyncs, which the file system merges when they
+    // overlap. Each fetcher also polls while idle, which two cores cannot afford.
+    Map.of(
+            "num.io.threads",
+            Math.clamp(4L * coreCount, 8, 16),
+            "num.replica.fetchers",
+            coreCount <= 2 ? 1 : Math.min(coreCount, 8),
+            "num.network.threads",
+            2,
+            "background.threads",
+            2,
+            "log.cleaner.dedupe.buffer.size",
+            2 << 20,
+            "socket.send.buffer.bytes",
+            -1,
+            "socket.receive.buffer.bytes",
+            -1,
+            "replica.socket.receive.buffer.bytes",
+            -1,
+            "log.retention.check.interval.ms",
+            2_000,
+            "leader.imbalance.check.interval.seconds",
+            30)
+        .forEach((key, value) -> properties.put(key, value.toString()));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.baton.kafka.server;
+
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.Conditions;
+import dev.baton.common.Endpoint;
+import dev.baton.common.Futures;
+import dev.baton.common.Service;
+import dev.baton.common.TestPorts;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.kafka.KafkaEngine;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.InMemoryMetadataStore;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import dev.baton.node.NodeHealth;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Three real Kafka nodes in this JVM, started as log nodes start them, with Baton's metadata in
+ * memory.
+ */
+final class TestBrokers implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final ClusterAccess access;
+  private final Path directory;
+  private final List<Server> servers = new ArrayList<>();
+  private final Map<Integer, Service> running = new ConcurrentHashMap<>();
+  private final List<Service> clients = new ArrayList<>();
+
+  TestBrokers(Path directory, ClusterCredentials credentials) {
+    this.directory = directory;
+    access =
+        new ClusterAccess(
+            "", credentials, new InMemoryMetadataStore(), null, new SimpleMeterRegistry());
+    access
+        .metadata()
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            _ -> new ClusterSettings("test", TestSegments.PARTITION_COUNT, 0, "blue"));
+    for (int index = 0; index < 3; index++) {
+      servers.add(
+          new Server(
+              "blue-" + index,
+              "zone-" + index,
+              new Endpoint("127.0.0.1", TestPorts.reservePort()),
+              new Endpoint("127.0.0.1", TestPorts.reservePort())));
+    }
+  }
+
+  void startAllBrokers() {
+    Futures.awaitResult(
+        Futures.collectAll(List.of(startBroker(0), startBroker(1), startBroker(2))));
+  }
+
+  CompletableFuture<Void> startBroker(int index) {
+    Server server = servers.get(index);
+    NodeInfo node =
+        new NodeInfo(server.name(), Role.LOG, server.zone(), server.endpoint(), "", "blue");
+    access.metadata().updateEntry(Tables.NODES, node.name(), _ -> node);
+    getDisk(index).toFile().mkdirs();
+    return CompletableFuture.runAsync(
+        () ->
+            running.put(
+                index,
+                new KafkaEngine()
+                    .startServer(
+                        new LogServerSettings("blue", "127.0.0.1", servers),
+                        new NodeContext(
+                            node, getDisk(index), access, null, null, new NodeHealth()))),
+        task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  void stopBroker(int index) {
+    running.remove(index).close();
+  }
+
+  Path getDisk(int index) {
+    return directory.resolve(servers.get(index).name());
+  }
+
+  String getAddress() {
+    return servers.stream()
+        .map(server -> server.endpoint().toString())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Opens a client. Under any name but "blue" the brokers count as a user's own. */
+  SegmentStore openStore(String name, String address, Map<String, String> clientProperties) {
+    SegmentStore store =
+        new KafkaEngine()
+            .openStore(new LogCluster(name, "kafka", address, clientProperties, false), access);
+    clients.add(store);
+    return store;
+  }
+
+  static SegmentStore waitUntilHealthy(SegmentStore store) {
+    Conditions.waitUntil(
+        "no health check fails",
+        TIMEOUT,
+        () ->
+            store.checkHealth().join().stream()
+                .noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED));
+    return store;
+  }
+
+  static void waitUntilInSync(SegmentStore store) {
+    Conditions.waitUntil(
+        "all three replicas are in sync",
+        TIMEOUT,
+        () -> store.checkHealth().join().toString().contains("has 3 replicas in sync"));
+  }
+
+  void closeStores() {
+    clients.forEach(Service::close);
+    clients.clear();
+  }
+
+  @Override
+  public void close() {
+    closeStores();
+    running.values().parallelStream().forEach(Service::close);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.baton.log.format;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Converts records to and from the format that this package describes. */
+public final class RecordCodec {
+  private static final byte VERSION = 1;
+  private static final byte HEADER = 1;
+  private static final byte GROUP = 2;
+  private static final byte FRAGMENT = 3;
+  private static final byte MARKER = 4;
+  private static final int ENVELOPE_BYTES = 2 + Integer.BYTES;
+
+  private RecordCodec() {}
+
+  @SuppressWarnings("ByteBufferBackingArray") // allocateRecord makes the whole array the record.
+  public static byte[] encodeRecord(LogRecord record) {
+    ByteBuffer buffer =
+        switch (record) {
+          case LogRecord.Header header -> encodeHeader(header);
+          case LogRecord.Group group -> encodeGroup(group);
+          case LogRecord.Fragment fragment -> encodeFragment(fragment);
+          case LogRecord.Marker marker -> encodeMarker(marker);
+        };
+    return buffer.putInt(computeCrc(buffer)).array();
+  }
+
+  /** Decodes a record of {@code segment}, or throws {@link CorruptDataException}. */
+  public static LogRecord decodeRecord(SegmentId segment, SegmentRecord record) {
+    byte[] bytes = record.bytes();
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (bytes.length < ENVELOPE_BYTES
+        || buffer.getInt(bytes.length - Integer.BYTES) != computeCrc(buffer)) {
+      throw describeCorruption(segment, record, "fails its checksum");
+    }
+    byte version = buffer.get();
+    if (version != VERSION) {
+      throw describeCorruption(
+          segment, record, "has version " + version + "; this release reads version " + VERSION);
+    }
+    byte kind = buffer.get();
+    return switch (kind) {
+      case HEADER -> new LogRecord.Header(BinaryFields.readSegmentId(buffer));
+      case GROUP ->
+          new LogRecord.Group(
+              RecordState.readFrom(buffer),
+              BinaryFields.readList(buffer, BinaryFields::readBatch),
+              BinaryFields.readList(buffer, IdRun::readFrom));
+      case FRAGMENT ->
+          new LogRecord.Fragment(
+              RecordState.readFrom(buffer),
+              BinaryFields.readBatch(buffer),
+              buffer.getInt(),
+              buffer.getInt());
+      case MARKER ->
+          new LogRecord.Marker(
+              RecordState.readFrom(buffer),
+              Segment.ofOpen(
+                  BinaryFields.readSegmentId(buffer),
+                  BinaryFields.readString(buffer),
+                  BinaryFields.readString(buffer)));
+      default -> throw describeCorruption(segment, record, "has unknown kind " + kind);
+    };
+  }
+
+  private static ByteBuffer encodeHeader(LogRecord.Header header) {
+    ByteBuffer buffer = allocateRecord(HEADER, BinaryFields.SEGMENT_ID_BYTES);
+    BinaryFields.writeSegmentId(buffer, header.id());
+    return buffer;
+  }
+
+  private static ByteBuffer encodeGroup(LogRecord.Group group) {
+    int batchBytes = group.batches().stream().mapToInt(BinaryFields::measureBatch).sum();
+    ByteBuffer buffer =
+        allocateStampedRecord(
+            GROUP,
+            group.stamp(),
+            Integer.BYTES + batchBytes + BinaryFields.measureList(group.snapshotSlice()));
+    buffer.putInt(group.batches().size());
+    group.batches().forEach(batch -> BinaryFields.writeBatch(buffer, batch));
+    BinaryFields.writeList(buffer, group.snapshotSlice());
+    return buffer;
+  }
+
+  private static ByteBuffer encodeFragment(LogRecord.Fragment fragment) {
+    ByteBuffer buffer =
+        allocateStampedRecord(
+            FRAGMENT,
+            fragment.stamp(),
+            BinaryFields.measureBatch(fragment.part()) + 2 * Integer.BYTES);
+    BinaryFields.writeBatch(buffer, fragment.part());
+    return buffer.putInt(fragment.payloadOffset()).putInt(fragment.payloadLength());
+  }
+
+  private static ByteBuffer encodeMarker(LogRecord.Marker marker) {
+    Segment successor = marker.successor();
+    ByteBuffer buffer =
+        allocateStampedRecord(
+            MARKER,
+            marker.stamp(),
+            BinaryFields.SEGMENT_ID_BYTES
+                + BinaryFields.measureString(successor.logCluster())
+                + BinaryFields.measureString(successor.writer()));
+    BinaryFields.writeSegmentId(buffer, successor.id());
+    BinaryFields.writeString(buffer, successor.logCluster());
+    BinaryFields.writeString(buffer, successor.writer());
+    return buffer;
+  }
+
+  private static ByteBuffer allocateRecord(byte kind, int bodyBytes) {
+    return ByteBuffer.allocate(ENVELOPE_BYTES + bodyBytes).put(VERSION).put(kind);
+  }
+
+  private static ByteBuffer allocateStampedRecord(
+      byte kind, RecordState stamp, int remainingBytes) {
+    ByteBuffer buffer = allocateRecord(kind, stamp.encodedBytes() + remainingBytes);
+    stamp.writeTo(buffer);
+    return buffer;
+  }
+
+  private static int computeCrc(ByteBuffer record) {
+    CRC32C crc = new CRC32C();
+    crc.update(record.slice(0, record.limit() - Integer.BYTES));
+    return (int) crc.getValue();
+  }
+
+  private static CorruptDataException describeCorruption(
+      SegmentId segment, SegmentRecord record, String problem) {
+    return new CorruptDataException(
+        "record %d of segment %s %s".formatted(record.offset(), segment, problem));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.baton.log.state;
+
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.log.format.IdRun;
+import dev.baton.log.format.RecordState;
+import java.util.List;
+
+/**
+ * What a writer needs to continue a partition after a confirmed prefix. It holds nothing
+ * unconfirmed, so it stays valid when its writer fails, and a node keeps it as a standby. The
+ * prefix never ends between fragments of a batch that may still count. Confined to one event loop.
+ */
+public final class PartitionState {
+  private final DeduplicationWindow window = new DeduplicationWindow();
+  private final long windowMs;
+  private Position end = Checkpoint.START.position();
+  private RecordState stamp = RecordState.INITIAL;
+
+  /**
+   * Creates the state of the empty prefix; it keeps each batch ID for {@code windowMs} of log time.
+   */
+  public PartitionState(long windowMs) {
+    this.windowMs = windowMs;
+  }
+
+  public DeduplicationWindow window() {
+    return window;
+  }
+
+  public Position end() {
+    return end;
+  }
+
+  public RecordState stamp() {
+    return stamp;
+  }
+
+  public Checkpoint checkpoint() {
+    return stamp.toCheckpoint(end);
+  }
+
+  /**
+   * Extends the prefix to {@code newEnd}; {@code runs}, in index order, have the IDs that it lacks.
+   */
+  public void extendPrefix(List<IdRun> runs, Position newEnd, RecordState newStamp) {
+    if (newEnd.compareTo(end) > 0) {
+      runs.forEach(window::addRun);
+      window.addRun(new IdRun(newStamp.batchCount(), newStamp.logTimeMs(), new long[0]));
+      window.expireIds(newStamp.logTimeMs() - windowMs);
+      end = newEnd;
+      stamp = newStamp;
+    }
+  }
+
+  /** Returns the delta for a standby whose window ends at {@code fromIndex}. */
+  public StateDelta createDelta(long fromIndex, int maxIdCount) {
+    long missingCount = Math.min(window.idCount(), window.endIndex() - fromIndex);
+    return new StateDelta(
+        window.copyRuns(fromIndex, maxIdCount), missingCount <= maxIdCount, end, stamp);
+  }
+
+  /** Applies a delta that was created for this state's window as it is or was earlier. */
+  public void applyDelta(StateDelta delta) {
+    delta.runs().forEach(window::addRun);
+    if (delta.isComplete()) {
+      extendPrefix(List.of(), delta.end(), delta.stamp());
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.baton.log.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.log.LogMismatchException;
+import dev.baton.log.Position;
+import dev.baton.log.format.IdRun;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.format.RecordState;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentReader;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.state.PartitionState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Advances a state to the fenced end of its partition, once. The replay starts at the state's end
+ * or at the last record's recovery start, whichever is later, so a warm standby reads almost
+ * nothing.
+ */
+final class LogReplay {
+  private final WriterContext context;
+  private final PartitionState state;
+  private final List<IdRun> runs = new ArrayList<>();
+
+  LogReplay(WriterContext context, PartitionState state) {
+    this.context = context;
+    this.state = state;
+  }
+
+  /** Reads the record before {@code endOffset}. A segment of a route has at least its header. */
+  CompletableFuture<LogRecord> readLastRecord(Segment segment, long endOffset) {
+    if (endOffset == 0) {
+      throw new LogMismatchException("segment " + segment.id() + " has lost its header");
+    }
+    return context
+        .useReader(
+            segment,
+            reader -> reader.readRecords(endOffset - 1, endOffset, SegmentStore.MAX_RECORD_BYTES))
+        .thenApply(records -> RecordCodec.decodeRecord(segment.id(), records.getLast()));
+  }
+
+  /**
+   * Advances the state to {@code end}, the end of the route's current segment, whose last record is
+   * {@code last}.
+   */
+  CompletableFuture<Void> recoverState(Route route, Position end, LogRecord last) {
+    if (state.end().compareTo(end) > 0) {
+      throw new LogMismatchException(
+          "partition %d ends at %s, but was confirmed up to %s"
+              .formatted(route.partition(), end, state.end()));
+    }
+    List<Segment> segments = route.withoutPending().segments();
+    return findLastStamp(segments, segments.size() - 1, last)
+        .thenComposeAsync(
+            stamp -> {
+              Position start = Collections.max(List.of(state.end(), stamp.recoveryStart()));
+              return replaySegments(segments, start, end)
+                  .thenRunAsync(
+                      () -> {
+                        runs.sort(Comparator.comparingLong(IdRun::firstIndex));
+                        state.extendPrefix(runs, end, stamp);
+                      },
+                      context.loop());
+            },
+            context.loop());
+  }
+
+  /** Searches backward through segments that hold only headers. */
+  private CompletableFuture<RecordState> findLastStamp(
+      List<Segment> segments, int index, LogRecord last) {
+    if (last instanceof LogRecord.Stamped stamped) {
+      return CompletableFuture.completedFuture(stamped.stamp());
+    }
+    if (index == 0) {
+      return CompletableFuture.completedFuture(RecordState.INITIAL);
+    }
+    Segment previous = segments.get(index - 1);
+    return readLastRecord(previous, requireNonNull(previous.end()).position().offset())
+        .thenCompose(record -> findLastStamp(segments, index - 1, record));
+  }
+
+  private CompletableFuture<Void> replaySegments(
+      List<Segment> segments, Position start, Position end) {
+    SegmentId first = segments.getFirst().id();
+    if (first.epoch() > start.epoch()) {
+      throw new LogMismatchException(
+          "recovery needs position %s, but the route starts at segment %s".formatted(start, first));
+    }
+    CompletableFuture<Void> replayed = CompletableFuture.completedFuture(null);
+    for (Segment segment : segments) {
+      long fromOffset = segment.id().epoch() == start.epoch() ? start.offset() : 0;
+      long endOffset = segment.end() == null ? end.offset() : segment.end().position().offset();
+      if (segment.id().epoch() >= start.epoch() && fromOffset < endOffset) {
+        replayed =
+            replayed.thenCompose(_ ->
+                context.useReader(
+                    segment, reader -> replayRecords(segment.id(), reader, fromOffset, endOffset)));
+      }
+    }
+    return replayed;
+  }
+
+  private CompletableFuture<Void> replayRecords(
+      SegmentId id, SegmentReader reader, long fromOffset, long endOffset) {
+    if (fromOffset >= endOffset) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return reader
+        .readRecords(fromOffset, endOffset, context.limits().maxGroupBytes())
+        .thenComposeAsync(
+            records -> {
+              records.forEach(record -> collectRuns(RecordCodec.decodeRecord(id, record)));
+              return replayRecords(id, reader, records.getLast().offset() + 1, endOffset);
+            },
+            context.loop());
+  }
+
+  private void collectRuns(LogRecord record) {
+    if (record instanceof LogRecord.Stamped stamped) {
+      runs.add(stamped.collectBatchIds());
+    }
+    if (record instanceof LogRecord.Group group) {
+      runs.addAll(group.snapshotSlice());
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.baton.log.write;
+
+import dev.baton.common.DeadlineTimer;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
+import dev.baton.log.Tail;
+import dev.baton.log.format.IdRun;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.route.Segment;
+import dev.baton.log.state.PartitionState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deduplicates, appends and acks the batches of one partition, through any number of handoffs
+ * between log clusters. It makes no metadata call. The first failed append stops it for good, and
+ * only a {@link Takeover} can tell what that append did. Confined to the context's loop.
+ */
+public final class PartitionWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionWriter.class);
+  private static final int MAX_APPENDS_IN_FLIGHT = 3;
+
+  private enum Phase {
+    WRITING,
+    /** The marker is in flight. Batches are accepted, and wait for the successor. */
+    SEALING,
+    STOPPED
+  }
+
+  private record Append(LogRecord.Stamped record, long startMs, CompletableFuture<Long> offset) {}
+
+  private final WriterContext context;
+  private final PartitionState state;
+  private final Consumer<Segment> stopListener;
+  private final RecordAssembler assembler;
+  private final PendingAcks acks;
+  private final DeadlineTimer timer;
+  private final Runnable burstTask = this::appendDueRecords;
+  private final Queue<Append> appendsInFlight = new ArrayDeque<>();
+  private Phase phase = Phase.WRITING;
+  private OpenSegment current;
+  private @Nullable OpenSegment localSuccessor;
+  private CompletableFuture<Checkpoint> sealedEnd = new CompletableFuture<>();
+  private Position previousEnd;
+  private long freshAsOfMs = ReadResult.NEVER_FRESH;
+
+  /**
+   * Continues the partition in {@code segment}.
+   *
+   * @param state the state at the end of the segment's predecessor; the writer advances it
+   * @param stopListener receives the latest segment known to have begun, before pending acks fail
+   */
+  public PartitionWriter(
+      WriterContext context,
+      PartitionState state,
+      OpenSegment segment,
+      Consumer<Segment> stopListener) {
+    this.context = context;
+    this.state = state;
+    this.stopListener = stopListener;
+    this.assembler = new RecordAssembler(context, state);
+    this.acks = new PendingAcks(context.loop());
+    this.timer = new DeadlineTimer(context.loop(), this::scheduleAppend);
+    beginSegment(segment);
+    scheduleAppend();
+  }
+
+  public Segment segment() {
+    return current.segment();
+  }
+
+  public long getMaxAckLatencyMs() {
+    return acks.getMaxLatencyMs();
+  }
+
+  /** Returns what readers may read, with its freshness on this process's clock. */
+  public Tail getTail() {
+    return new Tail(state.checkpoint(), previousEnd, freshAsOfMs);
+  }
+
+  /**
+   * Completes with a position at or before which the batch is durable. A duplicate of an
+   * unconfirmed batch shares its outcome. A failure is an {@link UnavailableException}.
+   */
+  public CompletableFuture<Position> appendBatch(Batch batch) {
+    if (state.window().containsId(batch.id())) {
+      return CompletableFuture.completedFuture(
+          new Position(state.end().epoch(), state.end().offset() - 1));
+    }
+    return acks.findAck(batch.id()).orElseGet(() -> acceptBatch(batch));
+  }
+
+  /** Stops for good. The outcome of every unconfirmed batch is unknown. */
+  public void stopWriting(String reason) {
+    if (phase != Phase.STOPPED) {
+      LOG.info("The writer of segment {} stops: {}", segment().id(), reason);
+      stopAt(segment(), reason);
+    }
+  }
+
+  /**
+   * Appends the marker, and completes with the segment's end once it is confirmed. The writer then
+   * continues in {@code local}, or stops if the successor is on another node.
+   */
+  CompletableFuture<Checkpoint> sealSegment(Segment successor, @Nullable OpenSegment local) {
+    if (phase != Phase.WRITING) {
+      return CompletableFuture.failedFuture(createUnavailableException("it has stopped"));
+    }
+    phase = Phase.SEALING;
+    localSuccessor = local;
+    sealedEnd = new CompletableFuture<>();
+    appendRecord(assembler.createMarker(successor));
+    return sealedEnd;
+  }
+
+  private CompletableFuture<Position> acceptBatch(Batch batch) {
+    if (phase == Phase.STOPPED || acks.byteCount() >= context.limits().maxUnconfirmedBytes()) {
+      return CompletableFuture.failedFuture(
+          createUnavailableException(
+              phase == Phase.STOPPED ? "it has stopped" : "its queue is full"));
+    }
+    CompletableFuture<Position> ack = acks.addBatch(batch);
+    assembler.addBatch(batch);
+    context.pacer().recordArrival(ack);
+    scheduleAppend();
+    return ack;
+  }
+
+  private void beginSegment(OpenSegment segment) {
+    phase = Phase.WRITING;
+    current = segment;
+    previousEnd = state.end();
+    state.extendPrefix(List.of(), segment.headerEnd(), state.stamp());
+    assembler.beginSegment();
+  }
+
+  private void scheduleAppend() {
+    if (isAppendDue()) {
+      context.pacer().runInNextBurst(burstTask);
+    } else if (canAppend()) {
+      timer.runNoLaterThan(assembler.nextRecordMs());
+    }
+  }
+
+  private void appendDueRecords() {
+    while (isAppendDue()) {
+      appendRecord(assembler.takeRecord());
+    }
+    scheduleAppend();
+  }
+
+  private boolean canAppend() {
+    return phase == Phase.WRITING && appendsInFlight.size() < MAX_APPENDS_IN_FLIGHT;
+  }
+
+  private boolean isAppendDue() {
+    return canAppend() && assembler.nextRecordMs() <= context.loop().monotonicMs();
+  }
+
+  private void appendRecord(LogRecord.Stamped record) {
+    long startMs = context.loop().monotonicMs();
+    CompletableFuture<Long> offset =
+        current.appender().appendRecord(RecordCodec.encodeRecord(record));
+    appendsInFlight.add(new Append(record, startMs, offset));
+    context
+        .loop()
+        .onCompletion(
+            offset,
+            _ -> applyConfirmedAppends(),
+            failure -> stopWriting("an append failed: " + failure.getMessage()));
+  }
+
+  private void applyConfirmedAppends() {
+    while (!appendsInFlight.isEmpty()
+        && appendsInFlight.element().offset().state() == Future.State.SUCCESS) {
+      Append append = appendsInFlight.remove();
+      freshAsOfMs = append.startMs();
+      applyRecord(append.record(), append.offset().resultNow());
+    }
+    scheduleAppend();
+  }
+
+  private void applyRecord(LogRecord.Stamped record, long offset) {
+    if (record instanceof LogRecord.Fragment fragment && !fragment.isLast()) {
+      return;
+    }
+    int epoch = segment().id().epoch();
+    IdRun batchIds = record.collectBatchIds();
+    state.extendPrefix(List.of(batchIds), new Position(epoch, offset + 1), record.stamp());
+    acks.completeAcks(batchIds.idCount(), new Position(epoch, offset));
+    if (record instanceof LogRecord.Marker marker) {
+      followMarker(marker);
+    }
+  }
+
+  private void followMarker(LogRecord.Marker marker) {
+    sealedEnd.complete(state.checkpoint());
+    if (localSuccessor == null) {
+      stopAt(marker.successor(), "it has moved to " + marker.successor().writer());
+    } else {
+      current.appender().closeSegment();
+      beginSegment(localSuccessor);
+    }
+  }
+
+  private void stopAt(Segment latest, String reason) {
+    phase = Phase.STOPPED;
+    timer.cancel();
+    appendsInFlight.clear();
+    current.appender().closeSegment();
+    stopListener.accept(latest);
+    UnavailableException failure = createUnavailableException(reason);
+    sealedEnd.completeExceptionally(failure);
+    acks.failAcks(failure);
+  }
+
+  private UnavailableException createUnavailableException(String reason) {
+    return new UnavailableException(
+        "the writer on " + context.nodeName() + " is unavailable: " + reason);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.baton.controller;
+
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.Versioned;
+import dev.baton.controller.api.AdminRouter;
+import dev.baton.controller.api.ClusterApi;
+import dev.baton.controller.api.EnvironmentApi;
+import dev.baton.controller.api.LogClusterApi;
+import dev.baton.controller.api.SwitchApi;
+import dev.baton.controller.cluster.ClusterObserver;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.LogClusterMonitor;
+import dev.baton.controller.cluster.NodeMonitor;
+import dev.baton.controller.environment.EnvironmentRegistry;
+import dev.baton.controller.environment.KeyPropagation;
+import dev.baton.controller.placement.PlacementManager;
+import dev.baton.controller.retention.OrphanCollector;
+import dev.baton.controller.retention.Retirement;
+import dev.baton.controller.retention.SegmentRemover;
+import dev.baton.controller.retention.Trimmer;
+import dev.baton.controller.status.ClusterStatus;
+import dev.baton.controller.status.ControlMetrics;
+import dev.baton.controller.status.StatusReporter;
+import dev.baton.controller.switching.HandoffSender;
+import dev.baton.controller.switching.Preflight;
+import dev.baton.controller.switching.SwitchDriver;
+import dev.baton.controller.switching.SwitchHistory;
+import dev.baton.controller.switching.SwitchStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The controller role. Every controller observes the cluster and serves the administration API; the
+ * leader also places partitions, drives the switch and trims the log. Every change is a
+ * compare-and-set, so two controllers that both believe that they lead are safe.
+ */
+public final class ControlService {
+
+  private static final long MIN_TRIM_INTERVAL_MS = 2_000;
+  private static final long MAX_TRIM_INTERVAL_MS = 10_000;
+  private static final int TRIMS_PER_RETENTION = 30;
+  private static final long METRICS_INTERVAL_MS = 2_000;
+  private static final long ORPHAN_INTERVAL_MS = 60_000;
+
+  private ControlService() {}
+
+  /** Blocks until the cluster exists. */
+  public static Service start(
+      NodeContext node, SegmentStores stores, BooleanSupplier isLeader, ControlSettings settings) {
+    ClusterAccess access = node.cluster();
+    MetadataStore metadata = access.metadata();
+    ClusterSettings clusterSettings = Bootstrap.awaitCluster(access, isLeader, settings);
+    ThreadEventLoop loop = new ThreadEventLoop("control");
+    TableCache<SwitchHistory> switchCache = access.awaitTable(SwitchHistory.TABLE);
+    Supplier<Versioned<SwitchHistory>> cachedHistory =
+        () -> switchCache.getEntry(Tables.SINGLETON_KEY).orElse(SwitchHistory.EMPTY);
+    ClusterObserver observer =
+        new ClusterObserver(
+            access,
+            new NodeMonitor(loop, access, node.self().name(), isLeader),
+            new LogClusterMonitor(
+                loop,
+                access.awaitTable(Tables.LOG_CLUSTERS),
+                stores,
+                () -> cachedHistory.get().value().findUnfinished().isPresent()));
+    Supplier<ClusterSnapshot> snapshots = observer::takeSnapshot;
+
+    SwitchStore switches = new SwitchStore(metadata, clusterSettings, loop);
+    new SwitchDriver(
+            loop, switches, cachedHistory, snapshots, HandoffSender.overRpc(access.rpc()), isLeader)
+        .start();
+    PlacementManager placement =
+        new PlacementManager(metadata, snapshots, loop::monotonicMs, settings.initialNodes());
+    SegmentRemover remover = new SegmentRemover(metadata, stores);
+    Trimmer trimmer =
+        new Trimmer(
+            metadata, stores, remover, snapshots, loop::monotonicMs, settings.minRetentionMs());
+
+    AdminRouter router = new AdminRouter(node.http(), settings.adminTokenHash());
+    EnvironmentApi.addRoutes(
+        router,
+        new EnvironmentRegistry(
+            metadata,
+            clusterSettings.partitionCount(),
+            new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions));
+    new SwitchApi(switches, new Preflight(stores, snapshots)).addRoutes(router);
+    new LogClusterApi(access, snapshots, new Retirement(metadata, remover, snapshots))
+        .addRoutes(router);
+    Supplier<ClusterStatus> status =
+        new StatusReporter(access, snapshots, cachedHistory)::getStatus;
+    ControlMetrics metrics = new ControlMetrics(access.meters());
+    new ClusterApi(metadata, snapshots, status).addRoutes(router);
+    node.health()
+        .addReadinessCheck(() ->
+            observer.hasPlacement()
+                ? List.of()
+                : List.of("the partitions have not been placed yet"));
+
+    long trimIntervalMs =
+        Math.clamp(
+            settings.minRetentionMs() / TRIMS_PER_RETENTION,
+            MIN_TRIM_INTERVAL_MS,
+            MAX_TRIM_INTERVAL_MS);
+    List<Service> services =
+        List.of(
+            new PeriodicTask(
+                "placement",
+                PlacementManager.STEP_INTERVAL_MS,
+                isLeader,
+                placement::updatePlacements),
+            new PeriodicTask(
+                "retention-sampling", trimIntervalMs, () -> true, trimmer::sampleProgress),
+            new PeriodicTask(
+                "metrics",
+                METRICS_INTERVAL_MS,
+                () -> true,
+                () -> metrics.updateGauges(status.get(), isLeader.getAsBoolean())),
+            new PeriodicTask("trimming", trimIntervalMs, isLeader, trimmer::trimLog),
+            new PeriodicTask(
+                "orphan-collection",
+                ORPHAN_INTERVAL_MS,
+                isLeader,
+                new OrphanCollector(metadata, stores)::deleteOrphans),
+            loop);
+    return () -> services.forEach(Service::close);
+  }
+}

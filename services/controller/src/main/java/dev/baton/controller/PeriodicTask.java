@@ -1,0 +1,56 @@
+package dev.baton.controller;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.FatalErrors;
+import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats a blocking, idempotent action on a virtual thread while a condition holds. The next run
+ * is the retry after a conflict or a transient fault; any other failure is fatal.
+ */
+final class PeriodicTask implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
+
+  private final String name;
+  private final ScheduledExecutorService executor;
+  private boolean isFailing;
+
+  PeriodicTask(String name, long intervalMs, BooleanSupplier condition, Runnable action) {
+    this.name = name;
+    executor = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name(name).factory());
+    executor.scheduleWithFixedDelay(
+        () -> runAction(condition, action), 0, intervalMs, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  private void runAction(BooleanSupplier condition, Runnable action) {
+    try {
+      if (condition.getAsBoolean()) {
+        action.run();
+      }
+      isFailing = false;
+    } catch (ConflictException e) {
+      LOG.debug("Task {} will be retried after a conflict", name, e);
+    } catch (UnavailableException e) {
+      if (!isFailing) {
+        LOG.warn("Task {} will be retried: {}", name, e.getMessage());
+      }
+      isFailing = true;
+    } catch (Throwable failure) {
+      if (!executor.isShutdown()) {
+        FatalErrors.haltProcess(failure);
+      }
+    }
+  }
+}

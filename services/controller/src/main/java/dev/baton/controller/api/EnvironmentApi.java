@@ -1,0 +1,46 @@
+package dev.baton.controller.api;
+
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.controller.environment.EnvironmentRegistry;
+import dev.baton.controller.environment.EnvironmentRequest;
+import dev.baton.metadata.registry.ApiKey;
+import java.util.Arrays;
+
+/** Serves {@code /admin/environments}. */
+public final class EnvironmentApi {
+  record KeyRequest(ApiKey.Kind kind) {
+    KeyRequest {
+      if (kind == null) {
+        throw new InvalidInputException("kind is required: \"ingest\" or \"query\"");
+      }
+    }
+  }
+
+  private EnvironmentApi() {}
+
+  public static void addRoutes(AdminRouter router, EnvironmentRegistry registry) {
+    router.addRoute(
+        "POST",
+        "/environments",
+        request ->
+            registry.createEnvironments(
+                Arrays.asList(Json.parse(request.body(), EnvironmentRequest[].class))));
+    router.addRoute("GET", "/environments", _ -> registry.listEnvironments());
+    router.addRoute(
+        "GET",
+        "/environments/{name}",
+        request -> registry.getEnvironment(request.pathParameter("name")));
+    router.addRoute(
+        "POST",
+        "/environments/{name}/keys",
+        request ->
+            registry.addKey(
+                request.pathParameter("name"),
+                Json.parse(request.body(), KeyRequest.class).kind()));
+    router.addRoute(
+        "DELETE",
+        "/environments/{name}/keys/{id}",
+        request -> registry.revokeKey(request.pathParameter("name"), request.pathParameter("id")));
+  }
+}

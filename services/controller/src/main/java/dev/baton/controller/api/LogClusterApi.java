@@ -1,0 +1,157 @@
+package dev.baton.controller.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.ConflictException;
+import dev.baton.common.Endpoint;
+import dev.baton.common.Futures;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.controller.retention.Retirement;
+import dev.baton.controller.status.LogClusterView;
+import dev.baton.engine.LogEngine;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.transport.http.HttpResponse;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@code /admin/log-clusters}. Names are lower-cased, as in a topology. */
+public final class LogClusterApi {
+  /** {@code clientProperties} is untyped so that no parse error quotes a secret. */
+  record Registration(
+      @Nullable String name,
+      @Nullable String engine,
+      @Nullable String address,
+      @Nullable JsonNode clientProperties) {}
+
+  record RetirementRefusal(String error, List<String> neededBy) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogClusterApi.class);
+  private static final Pattern NAME_FORMAT = Pattern.compile("[a-z0-9][a-z0-9_.-]{0,62}");
+
+  private final ClusterAccess cluster;
+  private final MetadataStore metadata;
+  private final Supplier<ClusterSnapshot> snapshots;
+  private final Retirement retirement;
+
+  public LogClusterApi(
+      ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots, Retirement retirement) {
+    this.cluster = cluster;
+    this.metadata = cluster.metadata();
+    this.snapshots = snapshots;
+    this.retirement = retirement;
+  }
+
+  public void addRoutes(AdminRouter router) {
+    router.addRoute("GET", "/log-clusters", _ -> listLogClusters());
+    router.addRoute(
+        "POST",
+        "/log-clusters",
+        request ->
+            registerLogCluster(
+                validateRegistration(Json.parse(request.body(), Registration.class))));
+    router.addRoute(
+        "POST",
+        "/log-clusters/{name}/retire",
+        request -> retireLogCluster(request.pathParameter("name").toLowerCase(Locale.ROOT)));
+  }
+
+  private List<LogClusterView> listLogClusters() {
+    ClusterSnapshot snapshot = snapshots.get();
+    return Futures.awaitResult(MetadataReads.readValues(metadata, Tables.LOG_CLUSTERS)).stream()
+        .map(logCluster -> LogClusterView.of(logCluster, snapshot))
+        .toList();
+  }
+
+  /** Idempotent. The name of a retired cluster may be used again. */
+  private LogClusterView registerLogCluster(LogCluster logCluster) {
+    // The engine rejects invalid client properties, and needs no server for that.
+    LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster).close();
+    Futures.awaitResult(
+        metadata.updateEntry(
+            Tables.LOG_CLUSTERS,
+            logCluster.name(),
+            current -> {
+              if (current.isPresent()
+                  && !current.get().retired()
+                  && !current.get().equals(logCluster)) {
+                throw new ConflictException(
+                    "name \""
+                        + logCluster.name()
+                        + "\" is registered with other settings; retire that log cluster first, or choose another name");
+              }
+              return logCluster;
+            }));
+    LOG.info("Registered log cluster {}", logCluster);
+    return LogClusterView.of(logCluster, snapshots.get());
+  }
+
+  private HttpResponse retireLogCluster(String name) {
+    List<String> dependents = retirement.retireLogCluster(name);
+    return dependents.isEmpty()
+        ? HttpResponse.ofJson(
+            200,
+            listLogClusters().stream()
+                .filter(view -> view.name().equals(name))
+                .findFirst()
+                .orElseThrow())
+        : HttpResponse.ofJson(
+            409,
+            new RetirementRefusal(
+                "log cluster \"%s\" is still needed: %s"
+                    .formatted(name, String.join("; ", dependents)),
+                dependents));
+  }
+
+  private static LogCluster validateRegistration(Registration registration) {
+    String name = requireField("name", registration.name()).toLowerCase(Locale.ROOT);
+    if (!NAME_FORMAT.matcher(name).matches()) {
+      throw new InvalidInputException("name \"%s\" must match %s".formatted(name, NAME_FORMAT));
+    }
+    String engine = LogEngine.findEngine(requireField("engine", registration.engine())).name();
+    String address =
+        Stream.of(requireField("address", registration.address()).split(",", -1))
+            .map(server -> Endpoint.parse(server).toString())
+            .collect(Collectors.joining(","));
+    return new LogCluster(
+        name, engine, address, parseProperties(registration.clientProperties()), false);
+  }
+
+  private static Map<String, String> parseProperties(@Nullable JsonNode json) {
+    Map<String, String> properties = new TreeMap<>();
+    if (json == null || json.isNull()) {
+      return properties;
+    }
+    if (!json.isObject()) {
+      throw new InvalidInputException("client_properties must be an object");
+    }
+    for (Map.Entry<String, JsonNode> property : json.properties()) {
+      if (property.getValue().isContainerNode() || property.getValue().isNull()) {
+        throw new InvalidInputException(
+            "client_properties." + property.getKey() + " must be a string, a number or a boolean");
+      }
+      properties.put(property.getKey(), property.getValue().asText());
+    }
+    return properties;
+  }
+
+  private static String requireField(String field, @Nullable String value) {
+    if (value == null) {
+      throw new InvalidInputException(field + " is required");
+    }
+    return value;
+  }
+}

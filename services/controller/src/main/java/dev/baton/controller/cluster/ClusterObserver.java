@@ -1,0 +1,71 @@
+package dev.baton.controller.cluster;
+
+import dev.baton.common.Versioned;
+import dev.baton.log.route.Route;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Combines the metadata caches and the monitors into snapshots. Thread-safe; needs no quorum. */
+public final class ClusterObserver {
+  private final ClusterSettings settings;
+  private final NodeMonitor nodeMonitor;
+  private final LogClusterMonitor logClusterMonitor;
+  private final TableCache<LogCluster> logClusters;
+  private final TableCache<Route> routes;
+  private final TableCache<Placement> placements;
+  private final TableCache<ConsumerProgress> consumers;
+
+  /** Blocks until the caches have loaded. */
+  public ClusterObserver(
+      ClusterAccess cluster, NodeMonitor nodeMonitor, LogClusterMonitor logClusterMonitor) {
+    this.settings = cluster.awaitSettings();
+    this.nodeMonitor = nodeMonitor;
+    this.logClusterMonitor = logClusterMonitor;
+    this.logClusters = cluster.awaitTable(Tables.LOG_CLUSTERS);
+    this.routes = cluster.awaitTable(Tables.ROUTES);
+    this.placements = cluster.awaitTable(Tables.PLACEMENTS);
+    this.consumers = cluster.awaitTable(Tables.CONSUMERS);
+  }
+
+  public List<NodeObservation> listNodes() {
+    return nodeMonitor.listNodes();
+  }
+
+  public boolean hasPlacement() {
+    return placements.getEntry("0").isPresent();
+  }
+
+  public ClusterSnapshot takeSnapshot() {
+    SortedMap<String, Versioned<LogCluster>> logClustersByName = new TreeMap<>();
+    for (LogCluster logCluster : logClusters.listValues()) {
+      logClusters
+          .getEntry(logCluster.name())
+          .ifPresent(entry -> logClustersByName.put(logCluster.name(), entry));
+    }
+    SortedMap<Integer, Route> routesByPartition = new TreeMap<>();
+    SortedMap<Integer, Versioned<Placement>> placementsByPartition = new TreeMap<>();
+    for (int partition = 0; partition < settings.totalPartitionCount(); partition++) {
+      String key = Integer.toString(partition);
+      routes.getValue(key).ifPresent(route -> routesByPartition.put(route.partition(), route));
+      placements
+          .getEntry(key)
+          .ifPresent(entry -> placementsByPartition.put(entry.value().partition(), entry));
+    }
+    return ClusterSnapshot.of(
+        settings,
+        listNodes(),
+        logClustersByName,
+        logClusterMonitor.getResults(),
+        routesByPartition,
+        placementsByPartition,
+        consumers.listValues());
+  }
+}

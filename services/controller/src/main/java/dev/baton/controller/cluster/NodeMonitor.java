@@ -1,0 +1,111 @@
+package dev.baton.controller.cluster;
+
+import dev.baton.common.EventLoop;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeStatus;
+import dev.baton.node.PartitionStatus;
+import dev.baton.transport.rpc.RpcClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Polls every registered node. Silence is counted in polls and a late reply ends it, so neither a
+ * pause of this process nor a slow node looks like a failure. The loop writes; any thread reads.
+ */
+public final class NodeMonitor {
+  private static final long LEADER_INTERVAL_MS = 500;
+  private static final long FOLLOWER_INTERVAL_MS = 1_000;
+  private static final long POLL_TIMEOUT_MS = 5_000;
+
+  private final EventLoop loop;
+  private final TableCache<NodeInfo> nodes;
+  private final RpcClient rpc;
+  private final int dataPartitionCount;
+  private final String selfName;
+  private final BooleanSupplier isLeader;
+  private final Map<String, NodeObservation> observations = new ConcurrentSkipListMap<>();
+  private final Map<String, Long> replyTimesMs = new HashMap<>();
+
+  public NodeMonitor(
+      EventLoop loop, ClusterAccess cluster, String selfName, BooleanSupplier isLeader) {
+    this.loop = loop;
+    this.nodes = cluster.awaitTable(Tables.NODES);
+    this.rpc = cluster.rpc();
+    this.dataPartitionCount = cluster.awaitSettings().partitionCount();
+    this.selfName = selfName;
+    this.isLeader = isLeader;
+    loop.execute(this::pollNodes);
+  }
+
+  /** Returns the nodes in the order of their names. */
+  List<NodeObservation> listNodes() {
+    return List.copyOf(observations.values());
+  }
+
+  private void pollNodes() {
+    long intervalMs = isLeader.getAsBoolean() ? LEADER_INTERVAL_MS : FOLLOWER_INTERVAL_MS;
+    observations.keySet().removeIf(name -> nodes.getEntry(name).isEmpty());
+    replyTimesMs.keySet().retainAll(observations.keySet());
+    for (NodeInfo node : nodes.listValues()) {
+      NodeObservation previous =
+          observations.getOrDefault(node.name(), new NodeObservation(node, null, 0, 0, 0));
+      observations.put(
+          node.name(),
+          new NodeObservation(
+              node,
+              previous.status(),
+              previous.silenceMs() + intervalMs,
+              previous.isRunning() ? previous.uptimeMs() + intervalMs : 0,
+              previous.eventsPerSecond()));
+      loop.onCompletion(
+          rpc.call(node.rpcEndpoint(), NodeStatus.METHOD, selfName, POLL_TIMEOUT_MS),
+          status -> recordReply(node, status),
+          _ -> {});
+    }
+    loop.schedule(intervalMs, this::pollNodes);
+  }
+
+  private void recordReply(NodeInfo node, NodeStatus status) {
+    NodeObservation previous = observations.get(node.name());
+    if (previous == null) {
+      return;
+    }
+    long nowMs = loop.monotonicMs();
+    long elapsedMs = nowMs - replyTimesMs.getOrDefault(node.name(), nowMs);
+    replyTimesMs.put(node.name(), nowMs);
+    double eventsPerSecond =
+        countNewEvents(previous.listPartitions(), status.partitions())
+            * 1000.0
+            / Math.max(1, elapsedMs);
+    observations.put(
+        node.name(), new NodeObservation(node, status, 0, previous.uptimeMs(), eventsPerSecond));
+  }
+
+  private long countNewEvents(List<PartitionStatus> previous, List<PartitionStatus> current) {
+    Map<Integer, Long> previousSequences = collectSequences(previous);
+    return collectSequences(current).entrySet().stream()
+        .mapToLong(entry ->
+            Math.max(
+                0,
+                entry.getValue()
+                    - previousSequences.getOrDefault(entry.getKey(), entry.getValue())))
+        .sum();
+  }
+
+  private Map<Integer, Long> collectSequences(List<PartitionStatus> partitions) {
+    Map<Integer, Long> sequences = new HashMap<>();
+    for (PartitionStatus status : partitions) {
+      if (status instanceof PartitionStatus.Writing writing
+          && writing.partition() < dataPartitionCount) {
+        sequences.put(writing.partition(), writing.confirmed().sequence());
+      }
+    }
+    return sequences;
+  }
+}

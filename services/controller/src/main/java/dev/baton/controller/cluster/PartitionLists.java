@@ -1,0 +1,29 @@
+package dev.baton.controller.cluster;
+
+import dev.baton.common.InvalidInputException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Validates the {@code partitions} field of a request. */
+public final class PartitionLists {
+  private PartitionLists() {}
+
+  /** Returns {@code partitions} in ascending order if they are distinct data partitions. */
+  public static List<Integer> validatePartitions(List<Integer> partitions, int partitionCount) {
+    if (partitions.isEmpty()) {
+      throw new InvalidInputException("partitions [] must name at least one partition");
+    }
+    Set<Integer> sorted = new TreeSet<>();
+    for (Integer partition : partitions) {
+      if (partition == null || partition < 0 || partition >= partitionCount) {
+        throw new InvalidInputException(
+            "partitions: %s is not between 0 and %d".formatted(partition, partitionCount - 1));
+      }
+      if (!sorted.add(partition)) {
+        throw new InvalidInputException("partitions: " + partition + " is listed twice");
+      }
+    }
+    return List.copyOf(sorted);
+  }
+}

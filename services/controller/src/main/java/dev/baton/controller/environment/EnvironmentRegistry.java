@@ -1,0 +1,249 @@
+package dev.baton.controller.environment;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.Futures;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Polling;
+import dev.baton.common.Secrets;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.PartitionLists;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.http.HttpException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Creates environments and manages their keys. Thread-safe and blocking.
+ *
+ * <p>IDs are dense, and each creation advances a counter by compare-and-set. A controller whose
+ * cache has as many environments as the counter therefore knows every name that is in use.
+ */
+public final class EnvironmentRegistry {
+  /** The number of environments, which is also the highest ID. */
+  record Counter(int environmentCount) {}
+
+  private static final Table<Counter> COUNTER =
+      new Table<>("environment-counter", Counter.class, 0);
+  private static final int MAX_REQUEST_COUNT = 1_000;
+  private static final int MAX_KEY_COUNT = 16;
+  private static final long CACHE_TIMEOUT_MS = 10_000;
+
+  private final MetadataStore metadata;
+
+  private final int partitionCount;
+  private final Consumer<Map<String, Long>> awaitPropagation;
+  private final Map<String, Environment> environmentsByName = new ConcurrentHashMap<>();
+
+  /**
+   * Blocks until the environments have loaded.
+   *
+   * @param awaitPropagation blocks until the healthy nodes have the given entry versions
+   */
+  public EnvironmentRegistry(
+      MetadataStore metadata, int partitionCount, Consumer<Map<String, Long>> awaitPropagation) {
+    this.metadata = metadata;
+    this.partitionCount = partitionCount;
+    this.awaitPropagation = awaitPropagation;
+    TableCache<Environment> cache = Futures.awaitResult(metadata.watchTable(Tables.ENVIRONMENTS));
+    cache.addListener(id ->
+        cache
+            .getValue(id)
+            .ifPresent(environment -> environmentsByName.put(environment.name(), environment)));
+  }
+
+  /** Creates all of {@code requests} or none. */
+  public List<EnvironmentView> createEnvironments(List<EnvironmentRequest> requests) {
+    if (requests.size() > MAX_REQUEST_COUNT) {
+      throw new InvalidInputException(
+          "the request has %d environments; the limit is %d"
+              .formatted(requests.size(), MAX_REQUEST_COUNT));
+    }
+    Set<String> names = new HashSet<>();
+    for (EnvironmentRequest request : requests) {
+      if (request == null) {
+        throw new InvalidInputException(
+            "[%d]: an environment must not be null".formatted(names.size()));
+      }
+      if (!names.add(request.name())) {
+        throw new InvalidInputException("name \"" + request.name() + "\" is listed twice");
+      }
+    }
+    while (true) {
+      Optional<List<EnvironmentView>> created = tryCreateEnvironments(requests);
+      if (created.isPresent()) {
+        return created.get();
+      }
+    }
+  }
+
+  /** Returns the environments in the order of their creation. */
+  public List<EnvironmentView> listEnvironments() {
+    synchronizeCache();
+    return environmentsByName.values().stream()
+        .sorted(Comparator.comparingInt(Environment::id))
+        .map(environment -> EnvironmentView.of(environment, Map.of()))
+        .toList();
+  }
+
+  public EnvironmentView getEnvironment(String name) {
+    return EnvironmentView.of(
+        Futures.awaitResult(metadata.readEntry(Tables.ENVIRONMENTS, findEntryKey(name)))
+            .orElseThrow()
+            .value(),
+        Map.of());
+  }
+
+  /**
+   * Generates a key. Earlier keys stay valid until they are revoked, so clients can change over.
+   */
+  public EnvironmentView addKey(String name, ApiKey.Kind kind) {
+    String secret = Secrets.generateSecret();
+    return EnvironmentView.of(
+        updateKeys(
+            name,
+            keys -> {
+              if (keys.size() >= MAX_KEY_COUNT) {
+                throw new ConflictException(
+                    "environment \"%s\" has the maximum of %d keys; revoke one first"
+                        .formatted(name, MAX_KEY_COUNT));
+              }
+              keys.add(new ApiKey(kind, Secrets.hashSecret(secret)));
+            }),
+        Map.of(kind, secret));
+  }
+
+  public EnvironmentView revokeKey(String name, String keyId) {
+    return EnvironmentView.of(
+        updateKeys(
+            name,
+            keys -> {
+              if (!keys.removeIf(key -> EnvironmentView.getKeyId(key).equalsIgnoreCase(keyId))) {
+                throw new HttpException(
+                    404, "environment \"%s\" has no key with id \"%s\"".formatted(name, keyId));
+              }
+            }),
+        Map.of());
+  }
+
+  /** Returns nothing if a concurrent call advanced the counter. */
+  private Optional<List<EnvironmentView>> tryCreateEnvironments(List<EnvironmentRequest> requests) {
+    List<EnvironmentView> views = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    long version;
+    synchronized (this) {
+      Versioned<Counter> counter = synchronizeCache();
+      int[] loads = new int[partitionCount];
+      environmentsByName
+          .values()
+          .forEach(
+              environment -> environment.partitions().forEach(partition -> loads[partition]++));
+      int id = counter.value().environmentCount();
+      for (EnvironmentRequest request : requests) {
+        if (environmentsByName.containsKey(request.name())) {
+          throw new ConflictException("name \"" + request.name() + "\" is in use");
+        }
+        Map<ApiKey.Kind, String> secrets = new EnumMap<>(ApiKey.Kind.class);
+        Stream.of(ApiKey.Kind.values())
+            .forEach(kind -> secrets.put(kind, Secrets.generateSecret()));
+        Environment environment =
+            new Environment(
+                ++id,
+                request.name(),
+                choosePartitions(request, loads),
+                secrets.entrySet().stream()
+                    .map(secret ->
+                        new ApiKey(secret.getKey(), Secrets.hashSecret(secret.getValue())))
+                    .toList());
+        environment.partitions().forEach(partition -> loads[partition]++);
+        views.add(EnvironmentView.of(environment, secrets));
+        changes.add(Tables.ENVIRONMENTS.put(Integer.toString(id), environment, Versioned.ABSENT));
+      }
+      Change advanceCounter = COUNTER.put(Tables.SINGLETON_KEY, new Counter(id), counter.version());
+      try {
+        version =
+            Futures.awaitResult(
+                metadata.commit(
+                    Stream.concat(Stream.of(advanceCounter), changes.stream()).toList()));
+      } catch (ConflictException _) {
+        return Optional.empty();
+      }
+    }
+    awaitPropagation.accept(changes.stream().collect(Collectors.toMap(Change::key, _ -> version)));
+    return Optional.of(views);
+  }
+
+  private List<Integer> choosePartitions(EnvironmentRequest request, int[] loads) {
+    if (request.partitions() != null) {
+      return PartitionLists.validatePartitions(request.partitions(), partitionCount);
+    }
+    int count = Objects.requireNonNullElse(request.partitionCount(), 1);
+    if (count < 1 || count > partitionCount) {
+      throw new InvalidInputException(
+          "partition_count %d is not between 1 and %d".formatted(count, partitionCount));
+    }
+    return IntStream.range(0, partitionCount)
+        .boxed()
+        .sorted(Comparator.comparingInt(partition -> loads[partition]))
+        .limit(count)
+        .sorted()
+        .toList();
+  }
+
+  private Environment updateKeys(String name, Consumer<List<ApiKey>> update) {
+    String entryKey = findEntryKey(name);
+    Versioned<Environment> updated =
+        Futures.awaitResult(
+            metadata.updateEntry(
+                Tables.ENVIRONMENTS,
+                entryKey,
+                current -> {
+                  Environment environment = current.orElseThrow();
+                  List<ApiKey> keys = new ArrayList<>(environment.keys());
+                  update.accept(keys);
+                  return new Environment(environment.id(), name, environment.partitions(), keys);
+                }));
+    Polling.waitUntil(CACHE_TIMEOUT_MS, () -> updated.value().equals(environmentsByName.get(name)));
+    awaitPropagation.accept(Map.of(entryKey, updated.version()));
+    return updated.value();
+  }
+
+  private String findEntryKey(String name) {
+    synchronizeCache();
+    Environment environment = environmentsByName.get(name);
+    if (environment == null) {
+      throw new HttpException(404, "environment \"" + name + "\" does not exist");
+    }
+    return Integer.toString(environment.id());
+  }
+
+  /** Reads the counter, and waits until the cache has every environment that it counts. */
+  private Versioned<Counter> synchronizeCache() {
+    Versioned<Counter> counter =
+        Futures.awaitResult(metadata.readEntry(COUNTER, Tables.SINGLETON_KEY))
+            .orElse(new Versioned<>(new Counter(0), Versioned.ABSENT));
+    if (!Polling.waitUntil(
+        CACHE_TIMEOUT_MS, () -> environmentsByName.size() >= counter.value().environmentCount())) {
+      throw new UnavailableException("this controller is still loading the environments");
+    }
+    return counter;
+  }
+}

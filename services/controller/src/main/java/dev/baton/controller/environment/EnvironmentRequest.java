@@ -1,0 +1,33 @@
+package dev.baton.controller.environment;
+
+import dev.baton.common.InvalidInputException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An environment to create: on {@code partitions}, or on the {@code partitionCount} least loaded
+ * ones (default 1).
+ */
+public record EnvironmentRequest(
+    String name, @Nullable Integer partitionCount, @Nullable List<Integer> partitions) {
+  private static final int MAX_NAME_LENGTH = 255;
+
+  public EnvironmentRequest {
+    if (name == null) {
+      throw new InvalidInputException("name is required");
+    }
+    if (name.isBlank()
+        || name.length() > MAX_NAME_LENGTH
+        || !name.equals(name.strip())
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new InvalidInputException(
+          "name \"%s\" must have 1 to %d characters, no control character and no surrounding whitespace"
+              .formatted(name, MAX_NAME_LENGTH));
+    }
+    if (partitionCount != null && partitions != null && partitionCount != partitions.size()) {
+      throw new InvalidInputException(
+          "partition_count %d contradicts partitions %s; give only one of them"
+              .formatted(partitionCount, partitions));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.baton.controller.environment;
+
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An environment in a reply. A key appears only in the reply to the request that generated it. */
+public record EnvironmentView(
+    String name,
+    List<Integer> partitions,
+    @Nullable String ingestKey,
+    @Nullable String queryKey,
+    List<Key> keys) {
+  private static final int KEY_ID_LENGTH = 12;
+
+  /** A valid key, identified by a prefix of its hash. */
+  public record Key(String id, ApiKey.Kind kind) {}
+
+  static EnvironmentView of(Environment environment, Map<ApiKey.Kind, String> secrets) {
+    return new EnvironmentView(
+        environment.name(),
+        environment.partitions(),
+        secrets.get(ApiKey.Kind.INGEST),
+        secrets.get(ApiKey.Kind.QUERY),
+        environment.keys().stream().map(key -> new Key(getKeyId(key), key.kind())).toList());
+  }
+
+  static String getKeyId(ApiKey key) {
+    return key.hash().substring(0, KEY_ID_LENGTH);
+  }
+}

@@ -1,0 +1,288 @@
+package dev.baton.controller.placement;
+
+import dev.baton.common.Futures;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.route.Route;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps {@link Tables#PLACEMENTS} in line with the live nodes. One thread calls it, and blocks. */
+public final class PlacementManager {
+  /** The interval at which {@link #updatePlacements} is to be called. */
+  public static final long STEP_INTERVAL_MS = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementManager.class);
+
+  /** How long the first placement waits for one more initial node. */
+  private static final long INITIAL_TIMEOUT_MS = 30_000;
+
+  /** The uptime at which a node receives partitions; keeps a flapping node from causing moves. */
+  private static final long JOIN_DELAY_MS = 2_000;
+
+  private static final long JOB_TIMEOUT_MS = 2_000;
+
+  /** Standbys take over much sooner by themselves; this only replaces the standbys. */
+  private static final long WRITER_TIMEOUT_MS = 4_000;
+
+  private static final long MAJORITY_OUTAGE_TIMEOUT_MS = 15_000;
+
+  /** Longer than a restart, after which a replica resumes from its own disk. */
+  private static final long REPLICA_TIMEOUT_MS = 30_000;
+
+  private final MetadataStore metadata;
+  private final Supplier<ClusterSnapshot> snapshots;
+  private final LongSupplier monotonicMs;
+  private final Set<String> awaitedNodes;
+  private long initialDeadlineMs;
+  private long majorityOutageStepCount;
+
+  public PlacementManager(
+      MetadataStore metadata,
+      Supplier<ClusterSnapshot> snapshots,
+      LongSupplier monotonicMs,
+      List<String> initialNodes) {
+    this.metadata = metadata;
+    this.snapshots = snapshots;
+    this.monotonicMs = monotonicMs;
+    this.awaitedNodes = new HashSet<>(initialNodes);
+    this.initialDeadlineMs = monotonicMs.getAsLong() + INITIAL_TIMEOUT_MS;
+  }
+
+  /** Plans one step and commits the placements that changed. */
+  public void updatePlacements() {
+    ClusterSnapshot snapshot = snapshots.get();
+    boolean hasUnknownNode =
+        snapshot.nodes().values().stream()
+            .anyMatch(node -> node.status() == null && !node.isDown());
+    if (hasUnknownNode || (snapshot.placements().isEmpty() && awaitsInitialNodes(snapshot))) {
+      return;
+    }
+    List<Placement> current =
+        IntStream.range(0, snapshot.settings().totalPartitionCount())
+            .mapToObj(snapshot::getPlacement)
+            .toList();
+    List<List<String>> writers =
+        planWriters(
+            current.stream().map(Placement::writers).toList(), snapshot.listNodes(Role.INGEST));
+    List<List<String>> jobNodes =
+        planPreferences(
+            current.stream().map(Placement::jobNodes).toList(),
+            selectJobNodes(snapshot.listNodes(Role.JOB)),
+            JOB_TIMEOUT_MS);
+    List<List<String>> replicas =
+        planReplicas(
+            current.stream()
+                .limit(snapshot.settings().partitionCount())
+                .map(Placement::replicas)
+                .toList(),
+            snapshot);
+    List<Change> changes = new ArrayList<>();
+    for (int partition = 0; partition < current.size(); partition++) {
+      Placement planned =
+          new Placement(
+              partition,
+              isTakeoverDue(snapshot, partition)
+                  ? current.get(partition).writers()
+                  : writers.get(partition),
+              snapshot.isDataPartition(partition) ? replicas.get(partition) : List.of(),
+              jobNodes.get(partition));
+      if (!planned.equals(current.get(partition))) {
+        Versioned<Placement> entry = snapshot.placements().get(partition);
+        changes.add(
+            Tables.PLACEMENTS.put(
+                Integer.toString(partition),
+                planned,
+                entry == null ? Versioned.ABSENT : entry.version()));
+      }
+    }
+    if (changes.isEmpty()) {
+      releaseDroppedReplicas(snapshot);
+    } else {
+      Futures.awaitResult(metadata.commit(changes));
+      LOG.info(
+          "Changed the placement of {} partitions; nodes that are not running: {}",
+          changes.size(),
+          snapshot.nodes().values().stream()
+              .filter(node -> !node.isRunning())
+              .map(NodeObservation::name)
+              .toList());
+    }
+  }
+
+  private boolean awaitsInitialNodes(ClusterSnapshot snapshot) {
+    for (NodeObservation node : snapshot.nodes().values()) {
+      if (node.isRunning() && awaitedNodes.remove(node.name())) {
+        initialDeadlineMs = monotonicMs.getAsLong() + INITIAL_TIMEOUT_MS;
+      }
+    }
+    return !awaitedNodes.isEmpty() && monotonicMs.getAsLong() < initialDeadlineMs;
+  }
+
+  /**
+   * Waits while most writers are absent. That means a restart of the cluster or a fault of this
+   * controller's own network, and the first node to answer must not receive every partition.
+   */
+  private List<List<String>> planWriters(List<List<String>> current, List<NodeObservation> nodes) {
+    Set<String> placedNodes = collectNodes(current);
+    long absentCount =
+        nodes.stream()
+            .filter(node ->
+                placedNodes.contains(node.name())
+                    && !node.isRunning()
+                    && !node.hasPhase(NodeStatus.Phase.STOPPING))
+            .count();
+    majorityOutageStepCount =
+        2 * absentCount > placedNodes.size() ? majorityOutageStepCount + 1 : 0;
+    return majorityOutageStepCount > 0
+            && majorityOutageStepCount * STEP_INTERVAL_MS <= MAJORITY_OUTAGE_TIMEOUT_MS
+        ? current
+        : planPreferences(current, nodes, WRITER_TIMEOUT_MS);
+  }
+
+  /**
+   * A job node that is not ready has a stale job state, and commits nothing until it has caught up.
+   */
+  private static List<NodeObservation> selectJobNodes(List<NodeObservation> nodes) {
+    List<NodeObservation> ready =
+        nodes.stream()
+            .filter(node ->
+                node.status() != null
+                    && node.status().isReady()
+                    && node.silenceMs() <= JOB_TIMEOUT_MS)
+            .toList();
+    return ready.isEmpty() ? nodes : ready;
+  }
+
+  /**
+   * Rebalancing then could replace the standbys by nodes that lack the writer's state, and would
+   * start to count its silence anew.
+   */
+  private static boolean isTakeoverDue(ClusterSnapshot snapshot, int partition) {
+    Route route = snapshot.routes().get(partition);
+    NodeObservation writer =
+        route == null ? null : snapshot.nodes().get(route.currentSegment().writer());
+    return writer != null
+        && writer.isDown()
+        && snapshot.getPlacement(partition).writers().stream()
+            .map(name -> snapshot.nodes().get(name))
+            .anyMatch(standby -> standby != null && standby.isRunning());
+  }
+
+  private static Set<String> collectNodes(List<List<String>> lists) {
+    return lists.stream().flatMap(List::stream).collect(Collectors.toSet());
+  }
+
+  private static List<List<String>> planPreferences(
+      List<List<String>> current, List<NodeObservation> nodes, long timeoutMs) {
+    return PreferencePlanner.planPreferences(current, listEligibleNodes(current, nodes, timeoutMs));
+  }
+
+  private static List<NodeInfo> listEligibleNodes(
+      List<List<String>> current, List<NodeObservation> nodes, long timeoutMs) {
+    Set<String> placedNodes = collectNodes(current);
+    Predicate<NodeObservation> isRetained =
+        node ->
+            placedNodes.contains(node.name())
+                && node.hasPhase(NodeStatus.Phase.RUNNING)
+                && node.silenceMs() <= timeoutMs;
+    long joinDelayMs = nodes.stream().anyMatch(isRetained) ? JOIN_DELAY_MS : 0;
+    return nodes.stream()
+        .filter(isRetained.or(node -> node.isRunning() && node.uptimeMs() >= joinDelayMs))
+        .map(NodeObservation::info)
+        .toList();
+  }
+
+  private static List<List<String>> planReplicas(
+      List<List<String>> current, ClusterSnapshot snapshot) {
+    List<NodeObservation> nodes = snapshot.listNodes(Role.QUERY);
+    Set<String> presentNodes =
+        nodes.stream()
+            .filter(node -> node.silenceMs() <= REPLICA_TIMEOUT_MS)
+            .map(NodeObservation::name)
+            .collect(Collectors.toSet());
+    List<NodeInfo> eligibleNodes =
+        listEligibleNodes(
+            current,
+            nodes.stream().filter(NodeObservation::isRunning).toList(),
+            REPLICA_TIMEOUT_MS);
+    Map<String, Set<Integer>> registrations = new HashMap<>();
+    listReplicaConsumers(snapshot)
+        .forEach(consumer -> registrations.put(consumer.name(), consumer.partitions().keySet()));
+    return new ReplicaPlanner(
+            nodes.stream().map(NodeObservation::info).toList(),
+            eligibleNodes.stream().map(NodeInfo::name).toList(),
+            node -> !presentNodes.contains(node),
+            (partition, node) ->
+                registrations.getOrDefault(node, Set.of()).contains(partition)
+                    && snapshot
+                        .findReplica(partition, node)
+                        .filter(
+                            replica -> replica.stalenessMs() <= ClusterSnapshot.FRESHNESS_BOUND_MS)
+                        .isPresent())
+        .planReplicas(current);
+  }
+
+  /** Stops retaining the log for replicas that were dropped, whose nodes may never return. */
+  private void releaseDroppedReplicas(ClusterSnapshot snapshot) {
+    for (ConsumerProgress consumer : listReplicaConsumers(snapshot)) {
+      List<Versioned<Placement>> dropped =
+          snapshot.placements().values().stream()
+              .filter(entry ->
+                  consumer.partitions().containsKey(entry.value().partition())
+                      && !entry.value().replicas().contains(consumer.name()))
+              .toList();
+      if (!dropped.isEmpty()) {
+        Futures.awaitResult(metadata.readEntry(Tables.CONSUMERS, consumer.key()))
+            .ifPresent(entry -> releasePartitions(entry, dropped));
+      }
+    }
+  }
+
+  private void releasePartitions(
+      Versioned<ConsumerProgress> entry, List<Versioned<Placement>> placements) {
+    ConsumerProgress consumer = entry.value();
+    Map<Integer, PartitionProgress> retained = new TreeMap<>(consumer.partitions());
+    List<Change> changes = new ArrayList<>();
+    for (Versioned<Placement> placement : placements) {
+      retained.remove(placement.value().partition());
+      changes.add(
+          Tables.PLACEMENTS.check(
+              Integer.toString(placement.value().partition()), placement.version()));
+    }
+    changes.add(
+        Tables.CONSUMERS.put(
+            consumer.key(),
+            new ConsumerProgress(consumer.kind(), consumer.name(), retained),
+            entry.version()));
+    Futures.awaitResult(metadata.commit(changes));
+  }
+
+  private static List<ConsumerProgress> listReplicaConsumers(ClusterSnapshot snapshot) {
+    return snapshot.consumers().stream()
+        .filter(consumer -> consumer.kind() == ConsumerProgress.Kind.REPLICA)
+        .toList();
+  }
+}

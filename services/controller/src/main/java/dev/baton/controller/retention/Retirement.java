@@ -1,0 +1,177 @@
+package dev.baton.controller.retention;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.Futures;
+import dev.baton.common.Polling;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.Messages;
+import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.controller.switching.SwitchHistory;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.http.HttpException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retires a log cluster that nothing needs. Stateless, blocking and usable on any controller.
+ *
+ * <p>Only a switch puts a partition on a cluster that its route does not end on. The final
+ * transaction checks that the switches have not changed since before the routes were read.
+ */
+public final class Retirement {
+  private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
+  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final long DELETION_TIMEOUT_MS = 10_000;
+
+  private final MetadataStore metadata;
+  private final SegmentRemover remover;
+  private final Supplier<ClusterSnapshot> snapshots;
+
+  public Retirement(
+      MetadataStore metadata, SegmentRemover remover, Supplier<ClusterSnapshot> snapshots) {
+    this.metadata = metadata;
+    this.remover = remover;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Returns what still needs the log cluster {@code name}. If that is nothing, it is now retired.
+   */
+  public List<String> retireLogCluster(String name) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return attemptRetirement(name);
+      } catch (ConflictException e) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          return List.of("a concurrent change is in progress: " + e.getMessage());
+        }
+      }
+    }
+  }
+
+  private List<String> attemptRetirement(String name) {
+    Versioned<LogCluster> entry =
+        Futures.awaitResult(metadata.readTable(Tables.LOG_CLUSTERS)).get(name);
+    if (entry == null) {
+      throw new HttpException(404, "log cluster \"" + name + "\" is not registered");
+    }
+    LogCluster logCluster = entry.value();
+    if (logCluster.retired()) {
+      return List.of();
+    }
+    Versioned<SwitchHistory> history = Futures.awaitResult(SwitchHistory.readFrom(metadata));
+    Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
+    RetentionState state = RetentionState.loadFrom(metadata, snapshots.get());
+    List<String> dependents = listDependents(name, history.value(), routes, state);
+    if (dependents.isEmpty()) {
+      removeSegments(name, routes, state);
+      Futures.awaitResult(
+          metadata.commit(
+              List.of(
+                  SwitchHistory.TABLE.check(Tables.SINGLETON_KEY, history.version()),
+                  Tables.LOG_CLUSTERS.put(
+                      name,
+                      new LogCluster(
+                          name, logCluster.engine(), logCluster.address(), Map.of(), true),
+                      entry.version()))));
+      LOG.info("Retired log cluster {}", logCluster);
+    }
+    return dependents;
+  }
+
+  private static List<String> listDependents(
+      String name, SwitchHistory history, Map<Integer, Route> routes, RetentionState state) {
+    List<String> dependents = new ArrayList<>();
+    history
+        .findUnfinished()
+        .filter(current ->
+            current.plan().target().equals(name) || current.plan().sources().containsValue(name))
+        .ifPresent(
+            current -> dependents.add("switch %s is %s".formatted(current.id(), current.state())));
+    if (routes.size() < state.snapshot().settings().totalPartitionCount()) {
+      dependents.add("some partitions have no writer yet");
+    }
+    Map<String, List<Integer>> partitionsByNeed = new TreeMap<>();
+    routes.forEach((partition, route) ->
+        listDependencies(name, route, state)
+            .forEach(need ->
+                partitionsByNeed.computeIfAbsent(need, _ -> new ArrayList<>()).add(partition)));
+    partitionsByNeed.forEach(
+        (need, partitions) -> dependents.add(need + " " + Messages.describePartitions(partitions)));
+    return dependents;
+  }
+
+  private static List<String> listDependencies(String name, Route route, RetentionState state) {
+    if (route.currentSegment().logCluster().equals(name)
+        || route.segments().getLast().logCluster().equals(name)) {
+      return List.of("it receives the writes of");
+    }
+    List<String> needs = new ArrayList<>();
+    findStartAfter(name, route)
+        .map(Checkpoint::position)
+        .ifPresent(start -> {
+          state
+              .getConsumerCheckpoints(route.partition())
+              .forEach((consumer, checkpoint) -> {
+                if (checkpoint.position().compareTo(start) < 0) {
+                  needs.add("consumer " + consumer + " has not committed past it on");
+                }
+              });
+          if (state.recoveryStarts().getPosition(route.partition()).compareTo(start) < 0) {
+            needs.add("no writer has reported a snapshot past it on");
+          }
+        });
+    return needs;
+  }
+
+  /** Returns the start of the segment after the last one on {@code name}, which must be sealed. */
+  private static Optional<Checkpoint> findStartAfter(String name, Route route) {
+    int index = route.segments().stream().map(Segment::logCluster).toList().lastIndexOf(name);
+    if (index < 0) {
+      return Optional.empty();
+    }
+    Checkpoint end = requireNonNull(route.segments().get(index).end());
+    return Optional.of(
+        new Checkpoint(
+            new Position(route.segments().get(index + 1).id().epoch(), 0),
+            end.sequence(),
+            end.checksum()));
+  }
+
+  private void removeSegments(String name, Map<Integer, Route> routes, RetentionState state) {
+    Map<Integer, Checkpoint> starts = new TreeMap<>();
+    routes.forEach((partition, route) ->
+        findStartAfter(name, route).ifPresent(start -> starts.put(partition, start)));
+    state.advanceStarts(metadata, starts);
+    List<CompletableFuture<List<Segment>>> drops =
+        starts.entrySet().stream()
+            .map(start ->
+                remover.dropSegments(
+                    start.getKey(), start.getValue().position().epoch(), state.consumers()))
+            .toList();
+    CompletableFuture<Void> deletions =
+        CompletableFuture.allOf(
+            drops.stream()
+                .map(drop -> drop.thenCompose(remover::deleteSegments))
+                .toArray(CompletableFuture<?>[]::new));
+    Futures.awaitResult(Futures.collectAll(drops));
+    // The cluster may be down already, so its data need not be gone.
+    Polling.waitUntil(DELETION_TIMEOUT_MS, deletions::isDone);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.baton.controller.status;
+
+import dev.baton.controller.audit.AuditArchive;
+import dev.baton.controller.audit.AuditReport;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.controller.switching.SwitchHistory;
+import dev.baton.controller.switching.SwitchView;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole cluster as one controller sees it. It needs no quorum, and may be a second old.
+ *
+ * @param problems what an operator should look at, the most severe first
+ * @param currentSwitch the unfinished switch, or else the one that finished last
+ */
+public record ClusterStatus(
+    boolean healthy,
+    List<String> problems,
+    int partitionCount,
+    long eventsPerSecond,
+    @Nullable SwitchView currentSwitch,
+    AuditSummary audit,
+    List<LogClusterView> logClusters,
+    List<NodeView> nodes,
+    List<ConsumerView> consumers,
+    List<PartitionView> partitions,
+    List<PartitionView> systemPartitions) {
+
+  /** The totals of the {@link AuditReport}. */
+  public record AuditSummary(int handoffCount, long pendingCount, long mismatchCount) {}
+
+  static ClusterStatus of(
+      ClusterSnapshot snapshot,
+      SwitchHistory history,
+      List<AuditArchive> archives,
+      Predicate<String> isInactiveConsumer) {
+    AuditReport audit = AuditReport.of(snapshot.routes().values(), archives, snapshot.consumers());
+    List<PartitionView> partitions =
+        snapshot.routes().values().stream()
+            .map(route -> PartitionView.of(route, snapshot))
+            .toList();
+    List<LogClusterView> logClusters =
+        snapshot.logClusters().values().stream()
+            .map(entry -> LogClusterView.of(entry.value(), snapshot))
+            .toList();
+    // The servers of a retired cluster are expected to disappear.
+    List<NodeView> nodes =
+        snapshot.nodes().values().stream()
+            .filter(node ->
+                !node.isDown()
+                    || logClusters.stream()
+                        .noneMatch(logCluster ->
+                            logCluster.retired()
+                                && logCluster.name().equals(node.info().logCluster())))
+            .map(NodeView::of)
+            .toList();
+    List<ConsumerView> consumers =
+        snapshot.consumers().stream().map(consumer -> ConsumerView.of(consumer, snapshot)).toList();
+    List<String> problems =
+        new ProblemList()
+            .addAudit(audit)
+            .addPartitions(partitions, snapshot.settings())
+            .addLogClusters(logClusters)
+            .addNodes(nodes)
+            .addConsumers(consumers, isInactiveConsumer)
+            .addSwitch(history)
+            .toList();
+    return new ClusterStatus(
+        problems.isEmpty(),
+        problems,
+        snapshot.settings().partitionCount(),
+        Math.round(
+            snapshot.nodes().values().stream()
+                .filter(node -> !node.isDown())
+                .mapToDouble(NodeObservation::eventsPerSecond)
+                .sum()),
+        history
+            .findCurrent()
+            .map(current -> SwitchView.of(current, snapshot.settings(), snapshot.routes()))
+            .orElse(null),
+        new AuditSummary(audit.handoffs().size(), audit.pendingCount(), audit.mismatchCount()),
+        logClusters,
+        nodes,
+        consumers,
+        partitions.stream().filter(view -> snapshot.isDataPartition(view.partition())).toList(),
+        partitions.stream().filter(view -> !snapshot.isDataPartition(view.partition())).toList());
+  }
+}

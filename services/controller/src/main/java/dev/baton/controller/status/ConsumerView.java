@@ -1,0 +1,61 @@
+package dev.baton.controller.status;
+
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.node.PartitionStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A registered consumer in a reply.
+ *
+ * @param lagEventCount the confirmed events of its data partitions that it has not processed
+ * @param stalenessMs that of its stalest running reader; users' consumers do not report it
+ */
+public record ConsumerView(
+    String id,
+    ConsumerProgress.Kind kind,
+    String name,
+    int partitionCount,
+    long lagEventCount,
+    @Nullable Long stalenessMs) {
+  public static ConsumerView of(ConsumerProgress consumer, ClusterSnapshot snapshot) {
+    String key = consumer.key();
+    long lagEventCount = 0;
+    List<Long> stalenessesMs = new ArrayList<>();
+    for (Map.Entry<Integer, PartitionProgress> entry : consumer.partitions().entrySet()) {
+      Optional<PartitionStatus.Reading> reader = snapshot.findReader(entry.getKey(), key);
+      reader
+          .filter(ConsumerView::hasReachedTail)
+          .ifPresent(reading -> stalenessesMs.add(reading.stalenessMs()));
+      PartitionStatus.Writing writer = snapshot.writers().get(entry.getKey());
+      if (writer != null && snapshot.isDataPartition(entry.getKey())) {
+        lagEventCount +=
+            Math.max(
+                0,
+                writer.confirmed().sequence()
+                    - reader
+                        .map(PartitionStatus.Reading::applied)
+                        .orElse(entry.getValue().checkpoint())
+                        .sequence());
+      }
+    }
+    return new ConsumerView(
+        key,
+        consumer.kind(),
+        consumer.name(),
+        consumer.partitions().size(),
+        lagEventCount,
+        stalenessesMs.isEmpty() ? null : Collections.max(stalenessesMs));
+  }
+
+  /** Until then a reader's staleness is a sentinel, not a duration. */
+  static boolean hasReachedTail(PartitionStatus.Reading reader) {
+    return reader.stalenessMs() < Integer.MAX_VALUE;
+  }
+}

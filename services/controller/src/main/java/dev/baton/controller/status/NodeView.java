@@ -1,0 +1,49 @@
+package dev.baton.controller.status;
+
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
+import dev.baton.node.NodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node in a reply. {@code problems} are its own reasons for not being ready. */
+public record NodeView(
+    String name,
+    Role role,
+    String zone,
+    String url,
+    @Nullable String logCluster,
+    State state,
+    List<String> problems) {
+  /** A node's phase and readiness. */
+  public enum State {
+    STARTING,
+    READY,
+    NOT_READY,
+    STOPPING,
+    DOWN
+  }
+
+  public static NodeView of(NodeObservation node) {
+    NodeInfo info = node.info();
+    NodeStatus status =
+        node.status() == null || node.isDown()
+            ? new NodeStatus(NodeStatus.Phase.STARTING, List.of(), List.of())
+            : node.status();
+    State state =
+        switch (status.phase()) {
+          case STARTING -> node.isDown() ? State.DOWN : State.STARTING;
+          case RUNNING -> status.isReady() ? State.READY : State.NOT_READY;
+          case STOPPING -> State.STOPPING;
+        };
+    return new NodeView(
+        info.name(),
+        info.role(),
+        info.zone(),
+        info.url(),
+        info.logCluster(),
+        state,
+        status.problems());
+  }
+}

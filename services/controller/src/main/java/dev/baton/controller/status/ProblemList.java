@@ -1,0 +1,122 @@
+package dev.baton.controller.status;
+
+import dev.baton.controller.audit.AuditReport;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.Messages;
+import dev.baton.controller.switching.Switch;
+import dev.baton.controller.switching.SwitchHistory;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.metadata.registry.ClusterSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+
+/** Builds the list of what is wrong with a cluster. */
+final class ProblemList {
+  private static final long SLOW_ACK_MS = 1_000;
+
+  private final List<String> problems = new ArrayList<>();
+
+  ProblemList addAudit(AuditReport audit) {
+    if (!audit.consistent()) {
+      problems.add(
+          "the audit found %d mismatched epoch boundaries; run baton audit"
+              .formatted(audit.mismatchCount()));
+    }
+    return this;
+  }
+
+  ProblemList addPartitions(List<PartitionView> partitions, ClusterSettings settings) {
+    if (partitions.size() < settings.totalPartitionCount()) {
+      problems.add(
+          "%d partitions have not been created yet"
+              .formatted(settings.totalPartitionCount() - partitions.size()));
+    }
+    List<PartitionView> dataPartitions =
+        partitions.stream().filter(view -> view.partition() < settings.partitionCount()).toList();
+    addMatchingPartitions(
+        "no writer responds for",
+        partitions,
+        view -> view.phase() == PartitionView.Phase.NO_WRITER);
+    addMatchingPartitions(
+        "no replica is fresh for", dataPartitions, view -> view.freshReplicaCount() == 0);
+    addMatchingPartitions(
+        "acks take over " + SLOW_ACK_MS + " ms on",
+        partitions,
+        view -> view.ackLatencyMs() != null && view.ackLatencyMs() > SLOW_ACK_MS);
+    addMatchingPartitions(
+        "only one replica is fresh for",
+        dataPartitions,
+        view -> view.freshReplicaCount() == 1 && view.replicas().size() > 1);
+    return this;
+  }
+
+  ProblemList addLogClusters(List<LogClusterView> logClusters) {
+    for (LogClusterView logCluster : logClusters) {
+      logCluster.checks().stream()
+          .filter(check -> check.outcome() == HealthCheck.Outcome.FAILED)
+          .forEach(check ->
+              problems.add(
+                  "log cluster %s fails check %s"
+                      .formatted(logCluster.name(), Messages.describeCheck(check))));
+    }
+    return this;
+  }
+
+  ProblemList addNodes(List<NodeView> nodes) {
+    for (NodeView node : nodes) {
+      if (node.state() != NodeView.State.READY) {
+        problems.add(
+            "node %s in zone %s is %s%s"
+                .formatted(
+                    node.name(),
+                    node.zone(),
+                    node.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    node.problems().isEmpty() ? "" : ": " + node.problems().getFirst()));
+      }
+    }
+    return this;
+  }
+
+  ProblemList addConsumers(List<ConsumerView> consumers, Predicate<String> isInactive) {
+    for (ConsumerView consumer : consumers) {
+      if (consumer.stalenessMs() != null
+          && consumer.stalenessMs() > ClusterSnapshot.FRESHNESS_BOUND_MS) {
+        problems.add(
+            "consumer %s is %d s and %d events behind"
+                .formatted(consumer.id(), consumer.stalenessMs() / 1000, consumer.lagEventCount()));
+      } else if (consumer.stalenessMs() == null
+          && consumer.lagEventCount() > 0
+          && isInactive.test(consumer.id())) {
+        problems.add(
+            "consumer %s has stopped, and the log retains %d events for it"
+                .formatted(consumer.id(), consumer.lagEventCount()));
+      }
+    }
+    return this;
+  }
+
+  ProblemList addSwitch(SwitchHistory history) {
+    history
+        .findUnfinished()
+        .filter(current -> current.reason() != null && current.pause() != Switch.Pause.OPERATOR)
+        .ifPresent(current ->
+            problems.add(
+                "switch %s is %s: %s".formatted(current.id(), current.state(), current.reason())));
+    return this;
+  }
+
+  List<String> toList() {
+    return List.copyOf(problems);
+  }
+
+  private void addMatchingPartitions(
+      String prefix, List<PartitionView> partitions, Predicate<PartitionView> hasProblem) {
+    List<Integer> matching =
+        partitions.stream().filter(hasProblem).map(PartitionView::partition).toList();
+    if (!matching.isEmpty()) {
+      problems.add(prefix + " " + Messages.describePartitions(matching));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.baton.controller.switching;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.LogClusterMonitor;
+import dev.baton.controller.cluster.Messages;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentAppender;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentReader;
+import dev.baton.log.segment.SegmentRecord;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.metadata.registry.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Tests whether a log cluster can take over. Thread-safe and blocking. */
+public final class Preflight {
+  private static final int ROUND_COUNT = 8;
+  private static final int RECORDS_PER_ROUND = 8;
+  private static final int RECORD_BYTES = 64 << 10;
+  private static final long SLOW_ROUND_MS = 250;
+  private static final String TRIAL_CHECK_NAME = "trial_load";
+
+  private final SegmentStores stores;
+  private final Supplier<ClusterSnapshot> snapshots;
+
+  public Preflight(SegmentStores stores, Supplier<ClusterSnapshot> snapshots) {
+    this.stores = stores;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Returns the findings about {@code target}. The trial load runs only if no other check failed.
+   */
+  public List<HealthCheck> runChecks(String target) {
+    List<HealthCheck> checks =
+        new ArrayList<>(Futures.awaitResult(LogClusterMonitor.checkHealth(stores, target)));
+    if (checks.stream().noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED)) {
+      checks.add(runTrialLoad(Futures.awaitResult(stores.getStore(target))));
+    }
+    checks.add(checkNodes());
+    return checks;
+  }
+
+  private HealthCheck checkNodes() {
+    List<String> downNodes =
+        snapshots.get().nodes().values().stream()
+            .filter(node -> node.isDown() && node.info().role() != Role.LOG)
+            .map(NodeObservation::name)
+            .toList();
+    return downNodes.isEmpty()
+        ? new HealthCheck(
+            "nodes",
+            HealthCheck.Outcome.PASSED,
+            "all controllers and all ingest, query and job nodes respond",
+            "")
+        : new HealthCheck(
+            "nodes",
+            HealthCheck.Outcome.WARNING,
+            "no response from " + String.join(", ", downNodes),
+            "Restart or remove these nodes. The switch can run without them.");
+  }
+
+  /** Appends to a trial segment, fences it and reads it back, as a writer and a takeover would. */
+  private static HealthCheck runTrialLoad(SegmentStore store) {
+    SegmentId id = new SegmentId(-1, 1, ThreadLocalRandom.current().nextLong());
+    try {
+      List<byte[]> records = new ArrayList<>();
+      long[] latenciesMs = new long[ROUND_COUNT];
+      SegmentAppender appender = Futures.awaitResult(store.createSegment(id));
+      try {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+          latenciesMs[round] = appendRound(appender, records);
+        }
+      } finally {
+        Futures.awaitResult(appender.closeSegment());
+      }
+      verifyRecords(store, id, records);
+      Arrays.sort(latenciesMs);
+      long medianMs = latenciesMs[ROUND_COUNT / 2];
+      String detail =
+          "wrote and read back %d records of %d KiB; append latency: median %d ms, maximum %d ms"
+              .formatted(
+                  records.size(), RECORD_BYTES >> 10, medianMs, latenciesMs[ROUND_COUNT - 1]);
+      return medianMs <= SLOW_ROUND_MS
+          ? new HealthCheck(TRIAL_CHECK_NAME, HealthCheck.Outcome.PASSED, detail, "")
+          : new HealthCheck(
+              TRIAL_CHECK_NAME,
+              HealthCheck.Outcome.WARNING,
+              detail,
+              "Check the fsync latency, CPU load and network of the target's servers.");
+    } catch (RuntimeException e) {
+      return new HealthCheck(
+          TRIAL_CHECK_NAME,
+          HealthCheck.Outcome.FAILED,
+          Messages.describeFailure(e),
+          "Check the logs of the target's servers, and that Baton may create, write and read segments there.");
+    } finally {
+      // If this fails, the orphan collector deletes the segment.
+      store.deleteSegment(id);
+    }
+  }
+
+  /**
+   * Appends pipelined random records, adds them to {@code records}, and returns the duration in ms.
+   */
+  private static long appendRound(SegmentAppender appender, List<byte[]> records) {
+    long startMs = ThreadEventLoop.readMonotonicMs();
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    for (int index = 0; index < RECORDS_PER_ROUND; index++) {
+      byte[] record = new byte[RECORD_BYTES];
+      ThreadLocalRandom.current().nextBytes(record);
+      records.add(record);
+      appends.add(appender.appendRecord(record));
+    }
+    Futures.awaitResult(Futures.collectAll(appends));
+    return ThreadEventLoop.readMonotonicMs() - startMs;
+  }
+
+  private static void verifyRecords(SegmentStore store, SegmentId id, List<byte[]> expected) {
+    long end = Futures.awaitResult(store.fenceSegment(id));
+    List<byte[]> actual = new ArrayList<>();
+    try (SegmentReader reader = store.openReader(id)) {
+      long offset = 0;
+      while (offset < end) {
+        List<SegmentRecord> records =
+            Futures.awaitResult(reader.readRecords(offset, end, SegmentStore.MAX_RECORD_BYTES));
+        records.forEach(record -> actual.add(record.bytes()));
+        offset = records.getLast().offset() + 1;
+      }
+    }
+    if (!Arrays.deepEquals(actual.toArray(), expected.toArray())) {
+      throw new CorruptDataException(
+          "the %d records read differ from the %d written"
+              .formatted(actual.size(), expected.size()));
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.baton.controller.switching;
+
+import java.util.Locale;
+
+/** What an operator can do to a switch. */
+public enum SwitchAction {
+  PAUSE,
+  RESUME,
+  /** Resumes, and ignores the health gates from then on. */
+  FORCE,
+  ABORT,
+  ROLLBACK;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.baton.controller.switching;
+
+import dev.baton.common.EventLoop;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.Messages;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.route.Guard;
+import dev.baton.log.route.Route;
+import dev.baton.logclient.protocol.HandoffCommand;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One leader's uninterrupted work toward one goal of one switch. Owned by the driver's loop. */
+final class SwitchRun {
+  static final CompletableFuture<Void> NO_CHANGE = CompletableFuture.allOf();
+
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchRun.class);
+
+  /** How long the gate stays closed before the switch shows as paused. No wave starts meanwhile. */
+  private static final long PAUSE_DELAY_MS = 5_000;
+
+  private static final long RESUME_DELAY_MS = 2_000;
+  private static final long STALL_TIMEOUT_MS = 5_000;
+
+  /** Storing a reason invalidates the commands in flight, so it is updated rarely. */
+  private static final long REASON_INTERVAL_MS = 15_000;
+
+  private final EventLoop loop;
+  private final SwitchStore store;
+  private final HandoffSender sender;
+  private final Switch initial;
+  private final HealthGate gate;
+  private final WaveScheduler waves;
+  private boolean isGateOpen = true;
+  private long gateChangeTimeMs;
+  private int remainingCount;
+  private long progressTimeMs;
+  private long reasonTimeMs;
+
+  SwitchRun(
+      EventLoop loop,
+      SwitchStore store,
+      HandoffSender sender,
+      Switch initial,
+      ClusterSnapshot snapshot) {
+    this.loop = loop;
+    this.store = store;
+    this.sender = sender;
+    this.initial = initial;
+    this.gate = new HealthGate(initial.plan());
+    this.waves =
+        new WaveScheduler(
+            loop,
+            initial,
+            !initial.plan().listMovedPartitions(snapshot.settings(), snapshot.routes()).isEmpty());
+    this.gateChangeTimeMs = loop.monotonicMs();
+    this.reasonTimeMs = loop.monotonicMs();
+    LOG.info(
+        "Driving switch {} to {} with goal {}",
+        initial.id(),
+        initial.plan().target(),
+        initial.goal());
+  }
+
+  boolean hasSameGoal(Switch current) {
+    return initial.id().equals(current.id()) && initial.goal() == current.goal();
+  }
+
+  /** Takes one step, and completes when its change to {@code history}, if any, is stored. */
+  CompletableFuture<?> advanceSwitch(
+      Versioned<SwitchHistory> history, Switch current, ClusterSnapshot snapshot) {
+    List<Integer> remaining = current.listRemainingPartitions(snapshot.routes());
+    if (remaining.isEmpty()) {
+      return store.maybeFinishSwitch(history, current);
+    }
+    Optional<String> violation =
+        current.goal() == Switch.Goal.COMPLETE && !current.forced()
+            ? gate.findViolation(snapshot)
+            : Optional.empty();
+    if (isGateOpen != violation.isEmpty()) {
+      isGateOpen = violation.isEmpty();
+      gateChangeTimeMs = loop.monotonicMs();
+    }
+    if (remainingCount != remaining.size() || !isGateOpen) {
+      remainingCount = remaining.size();
+      progressTimeMs = loop.monotonicMs();
+    }
+    long gateAgeMs = loop.monotonicMs() - gateChangeTimeMs;
+    if (violation.isPresent()) {
+      return gateAgeMs >= PAUSE_DELAY_MS
+              && needsUpdate(current, Switch.Pause.AUTOMATIC, violation.get())
+          ? storeReason(history, current.withPause(Switch.Pause.AUTOMATIC, violation.get()))
+          : NO_CHANGE;
+    }
+    if (current.pause() == Switch.Pause.AUTOMATIC) {
+      return gateAgeMs >= RESUME_DELAY_MS
+          ? storeReason(history, current.withPause(Switch.Pause.NONE, null))
+          : NO_CHANGE;
+    }
+    // The system partitions move last.
+    List<Integer> movable =
+        remaining.stream()
+            .filter(partition ->
+                snapshot.isDataPartition(partition)
+                    == snapshot.isDataPartition(remaining.getFirst()))
+            .toList();
+    String stall = describeStall(movable);
+    if (!waves.isWaveInFlight() && needsUpdate(current, Switch.Pause.NONE, stall)) {
+      return storeReason(history, current.withPause(Switch.Pause.NONE, stall));
+    }
+    if (current.goal() != Switch.Goal.ABORT && waves.isWaveDue()) {
+      startWave(history.version(), current, snapshot, movable);
+    }
+    return NO_CHANGE;
+  }
+
+  private void startWave(
+      long historyVersion, Switch current, ClusterSnapshot snapshot, List<Integer> partitions) {
+    SortedMap<Integer, Supplier<CompletableFuture<Integer>>> handoffs = new TreeMap<>();
+    for (int partition : partitions) {
+      Route route = snapshot.routes().get(partition);
+      if (route == null || route.pendingSegment().isPresent()) {
+        continue;
+      }
+      NodeObservation writer = snapshot.nodes().get(route.currentSegment().writer());
+      Versioned<LogCluster> destination =
+          snapshot.logClusters().get(current.getDestination(partition));
+      if (writer != null
+          && !writer.isDown()
+          && destination != null
+          && !destination.value().retired()) {
+        String name = destination.value().name();
+        List<Guard> guards =
+            List.of(
+                new Guard(SwitchHistory.TABLE.name(), Tables.SINGLETON_KEY, historyVersion),
+                new Guard(Tables.LOG_CLUSTERS.name(), name, destination.version()));
+        handoffs.put(
+            partition,
+            () -> sender.sendHandoff(writer.info(), new HandoffCommand(partition, name, guards)));
+      }
+    }
+    waves.startWave(handoffs, !current.forced() && gate.isLatencyElevated());
+  }
+
+  private @Nullable String describeStall(List<Integer> remaining) {
+    if (loop.monotonicMs() - progressTimeMs < STALL_TIMEOUT_MS + waves.getIntervalMs()) {
+      return null;
+    }
+    return "waiting for %s: %s"
+        .formatted(
+            Messages.describePartitions(remaining),
+            waves.getLastFailure().orElse("a writer or a log cluster is unavailable"));
+  }
+
+  private boolean needsUpdate(Switch current, Switch.Pause pause, @Nullable String reason) {
+    return current.pause() != pause
+        || (current.reason() == null) != (reason == null)
+        || (!Objects.equals(current.reason(), reason)
+            && loop.monotonicMs() - reasonTimeMs >= REASON_INTERVAL_MS);
+  }
+
+  private CompletableFuture<?> storeReason(Versioned<SwitchHistory> history, Switch updated) {
+    reasonTimeMs = loop.monotonicMs();
+    return store
+        .replaceSwitch(history, updated)
+        .thenRun(() ->
+            LOG.info(
+                "Switch {} is {}: {}",
+                updated.id(),
+                updated.state(),
+                Objects.requireNonNullElse(updated.reason(), "nothing blocks it")));
+  }
+}

@@ -1,0 +1,174 @@
+package dev.baton.controller.switching;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.EventLoop;
+import dev.baton.common.Futures;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The transactions on {@link SwitchHistory}. Stateless, non-blocking and usable on any controller.
+ *
+ * <p>Routes are always read after the history. Commands under earlier versions of the history can
+ * no longer prepare a successor by then, so the routes show everything that they have started.
+ */
+public final class SwitchStore {
+  private final MetadataStore metadata;
+  private final ClusterSettings settings;
+  private final EventLoop loop;
+
+  public SwitchStore(MetadataStore metadata, ClusterSettings settings, EventLoop loop) {
+    this.metadata = metadata;
+    this.settings = settings;
+    this.loop = loop;
+  }
+
+  /** Fails as {@link #startSwitch} would, or returns the data partitions that it would move. */
+  public CompletableFuture<List<Integer>> validateRequest(SwitchRequest request) {
+    return SwitchHistory.readFrom(metadata)
+        .thenCompose(history ->
+            checkDestinations(Set.of(request.target()))
+                .thenCompose(_ -> planSwitch(history.value(), request)))
+        .thenApply(plan -> plan.listDataPartitions(settings));
+  }
+
+  /** Stores a new running switch, and returns its ID. */
+  public CompletableFuture<String> startSwitch(SwitchRequest request) {
+    return SwitchHistory.readFrom(metadata)
+        .thenCompose(history ->
+            checkDestinations(Set.of(request.target()))
+                .thenCompose(checks ->
+                    planSwitch(history.value(), request)
+                        .thenCompose(plan -> {
+                          SwitchHistory updated =
+                              history.value().appendSwitch(plan, loop.wallClockMs());
+                          return retryOnConflict(
+                              commitHistory(updated, history.version(), checks)
+                                  .thenApply(_ -> updated.switches().getLast().id()),
+                              () -> startSwitch(request));
+                        })));
+  }
+
+  /** Applies an operator's {@code action} to the switch with {@code id}. */
+  public CompletableFuture<Long> applyAction(String id, SwitchAction action) {
+    return SwitchHistory.readFrom(metadata)
+        .thenCompose(history -> {
+          Switch current = history.value().getSwitch(id);
+          Switch updated = current.applyAction(action);
+          if (updated.equals(current)) {
+            return CompletableFuture.completedFuture(history.version());
+          }
+          if (current.isFinished() && !updated.isFinished()) {
+            history.value().requireAllFinished();
+          }
+          return checkDestinations(
+                  action == SwitchAction.ROLLBACK
+                      ? new TreeSet<>(current.plan().sources().values())
+                      : Set.of())
+              .thenCompose(checks ->
+                  retryOnConflict(
+                      commitHistory(
+                          history.value().replaceSwitch(updated), history.version(), checks),
+                      () -> applyAction(id, action)));
+        });
+  }
+
+  public CompletableFuture<SwitchView> readSwitch(String id) {
+    return readViews(history -> List.of(history.getSwitch(id))).thenApply(List::getFirst);
+  }
+
+  public CompletableFuture<List<SwitchView>> readSwitches() {
+    return readViews(SwitchHistory::switches);
+  }
+
+  /** Stores {@code updated} unless {@code history} has changed. */
+  CompletableFuture<Long> replaceSwitch(Versioned<SwitchHistory> history, Switch updated) {
+    return commitHistory(history.value().replaceSwitch(updated), history.version(), List.of());
+  }
+
+  /**
+   * Records the result of {@code current} if a linearizable read shows that it has reached its
+   * goal.
+   */
+  CompletableFuture<Long> maybeFinishSwitch(Versioned<SwitchHistory> history, Switch current) {
+    return MetadataReads.readRoutes(metadata)
+        .thenCompose(routes ->
+            current.listRemainingPartitions(routes).isEmpty()
+                ? replaceSwitch(
+                    history,
+                    current.withResult(
+                        new Switch.Result(
+                            loop.wallClockMs(),
+                            current.plan().listMovedPartitions(settings, routes).size())))
+                : CompletableFuture.completedFuture(history.version()));
+  }
+
+  private CompletableFuture<SwitchPlan> planSwitch(SwitchHistory history, SwitchRequest request) {
+    history.requireAllFinished();
+    return MetadataReads.readRoutes(metadata)
+        .thenApply(routes -> SwitchPlan.of(request, settings, routes));
+  }
+
+  private CompletableFuture<List<SwitchView>> readViews(
+      Function<SwitchHistory, List<Switch>> selectSwitches) {
+    return SwitchHistory.readFrom(metadata)
+        .thenCompose(history ->
+            MetadataReads.readRoutes(metadata)
+                .thenApply(routes ->
+                    selectSwitches.apply(history.value()).stream()
+                        .map(stored -> SwitchView.of(stored, settings, routes))
+                        .toList()));
+  }
+
+  /** Returns the conditions under which the log clusters {@code names} remain usable. */
+  private CompletableFuture<List<Change>> checkDestinations(Set<String> names) {
+    return metadata
+        .readTable(Tables.LOG_CLUSTERS)
+        .thenApply(logClusters ->
+            names.stream().map(name -> checkDestination(name, logClusters)).toList());
+  }
+
+  private static Change checkDestination(
+      String name, Map<String, Versioned<LogCluster>> logClusters) {
+    Versioned<LogCluster> entry = logClusters.get(name);
+    if (entry == null) {
+      throw new InvalidInputException(
+          "target \"%s\" is not one of the registered log clusters %s"
+              .formatted(name, logClusters.keySet()));
+    }
+    if (entry.value().retired()) {
+      throw new ConflictException(
+          "log cluster \"" + name + "\" is retired; register it again to use it");
+    }
+    return Tables.LOG_CLUSTERS.check(name, entry.version());
+  }
+
+  private CompletableFuture<Long> commitHistory(
+      SwitchHistory history, long expectedVersion, List<Change> checks) {
+    List<Change> changes = new ArrayList<>(checks);
+    changes.add(SwitchHistory.TABLE.put(Tables.SINGLETON_KEY, history, expectedVersion));
+    return metadata.commit(changes);
+  }
+
+  private static <T> CompletableFuture<T> retryOnConflict(
+      CompletableFuture<T> commit, Supplier<CompletableFuture<T>> retry) {
+    return commit.exceptionallyCompose(failure ->
+        Futures.unwrapCause(failure) instanceof ConflictException
+            ? retry.get()
+            : CompletableFuture.failedFuture(failure));
+  }
+}

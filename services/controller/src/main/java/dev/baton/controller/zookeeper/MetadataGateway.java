@@ -1,0 +1,101 @@
+package dev.baton.controller.zookeeper;
+
+import dev.baton.common.Endpoint;
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.protocol.MetadataReply;
+import dev.baton.metadata.protocol.MetadataRequest;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes clients' requests to the controller's own ZooKeeper server. That server drops every
+ * connection during an election; here this costs one loopback session, where a session per node
+ * would cost hundreds of handshakes and table reloads. The loop owns the state.
+ */
+final class MetadataGateway implements Service {
+  private static final long RETRY_DELAY_MS = 10;
+  private static final long MAX_HOLD_MS = 2_000;
+
+  private record HeldRequest(long deadlineMs, CompletableFuture<RequestHandler> handler) {}
+
+  private final ThreadEventLoop loop = new ThreadEventLoop("metadata-gateway");
+  private final Supplier<Optional<Endpoint>> servingEndpoint;
+  private final String secret;
+  private final Queue<HeldRequest> heldRequests = new ArrayDeque<>();
+  private @Nullable ZooKeeperSession session;
+  private @Nullable RequestHandler handler;
+
+  /** {@code servingEndpoint} gives the server's address while it has a quorum. */
+  MetadataGateway(Supplier<Optional<Endpoint>> servingEndpoint, String secret) {
+    this.servingEndpoint = servingEndpoint;
+    this.secret = secret;
+    loop.execute(this::openSession);
+  }
+
+  /** Any thread may call. */
+  CompletableFuture<MetadataReply> handleRequest(MetadataRequest request) {
+    CompletableFuture<RequestHandler> available = new CompletableFuture<>();
+    CompletableFuture<MetadataReply> reply =
+        available.thenCompose(current -> current.handleRequest(request));
+    loop.execute(() -> {
+      if (handler != null) {
+        available.complete(handler);
+      } else {
+        heldRequests.add(new HeldRequest(loop.monotonicMs() + MAX_HOLD_MS, available));
+      }
+    });
+    return reply;
+  }
+
+  @Override
+  public void close() {
+    loop.execute(() -> {
+      if (session != null) {
+        session.close();
+      }
+      expireRequests(Long.MAX_VALUE);
+      loop.close();
+    });
+  }
+
+  private void openSession() {
+    expireRequests(loop.monotonicMs());
+    Optional<Endpoint> server = servingEndpoint.get();
+    if (server.isEmpty()) {
+      loop.schedule(RETRY_DELAY_MS, this::openSession);
+      return;
+    }
+    ZooKeeperSession opened = new ZooKeeperSession(server.get(), secret, loop);
+    session = opened;
+    opened
+        .whenEnded()
+        .thenRun(() -> {
+          handler = null;
+          loop.schedule(RETRY_DELAY_MS, this::openSession);
+        });
+    PageStore.open(opened)
+        .thenAccept(store -> startServing(new RequestHandler(opened, store, loop)));
+  }
+
+  private void startServing(RequestHandler next) {
+    handler = next;
+    while (!heldRequests.isEmpty()) {
+      heldRequests.remove().handler().complete(next);
+    }
+  }
+
+  private void expireRequests(long nowMs) {
+    while (!heldRequests.isEmpty() && heldRequests.element().deadlineMs() <= nowMs) {
+      heldRequests
+          .remove()
+          .handler()
+          .completeExceptionally(new UnavailableException("the controller has no quorum"));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.baton.controller.zookeeper;
+
+import dev.baton.common.Cancellable;
+import dev.baton.common.EventLoop;
+import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.protocol.MetadataReply;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.protocol.TableChanges;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Answers clients' requests for as long as one session lasts. Owned by the loop. */
+final class RequestHandler {
+  private record WaitingPoll(Set<String> tables, CompletableFuture<Void> resumed) {}
+
+  private final ZooKeeperSession session;
+  private final PageStore store;
+  private final EventLoop loop;
+  private final Map<String, TableMirror> mirrors = new HashMap<>();
+  private final Set<WaitingPoll> waitingPolls = new LinkedHashSet<>();
+
+  RequestHandler(ZooKeeperSession session, PageStore store, EventLoop loop) {
+    this.session = session;
+    this.store = store;
+    this.loop = loop;
+    session.whenEnded().thenRun(() -> resumePolls(_ -> true));
+  }
+
+  CompletableFuture<MetadataReply> handleRequest(MetadataRequest request) {
+    return switch (request) {
+      case MetadataRequest.Read read ->
+          store.readPages(read.paths(), read.linearizable()).thenApply(MetadataReply::ofPages);
+      case MetadataRequest.ReadTable read ->
+          store.readTable(read.table()).thenApply(MetadataReply::ofPages);
+      case MetadataRequest.Write write ->
+          store.writePages(write.writes()).thenApply(MetadataReply::ofWrite);
+      case MetadataRequest.Poll poll ->
+          awaitChange(poll.zxidsByTable()).thenCompose(_ -> readChanges(poll.zxidsByTable()));
+    };
+  }
+
+  private CompletableFuture<Void> awaitChange(Map<String, Long> zxidsByTable) {
+    if (streamChangedTables(zxidsByTable).findAny().isPresent()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    WaitingPoll poll = new WaitingPoll(zxidsByTable.keySet(), new CompletableFuture<>());
+    waitingPolls.add(poll);
+    Cancellable timeout =
+        loop.schedule(MetadataRequest.Poll.MAX_WAIT_MS, () -> poll.resumed().complete(null));
+    return poll.resumed()
+        .thenRun(() -> {
+          waitingPolls.remove(poll);
+          timeout.cancel();
+        });
+  }
+
+  private CompletableFuture<MetadataReply> readChanges(Map<String, Long> zxidsByTable) {
+    if (session.whenEnded().isDone()) {
+      throw new UnavailableException("the controller has lost its quorum");
+    }
+    Map<String, TableChanges> changesByTable = new HashMap<>();
+    return Futures.collectAll(
+            streamChangedTables(zxidsByTable)
+                .map(entry ->
+                    getMirror(entry.getKey())
+                        .readChangesAfter(entry.getValue())
+                        .thenAccept(changes -> changesByTable.put(entry.getKey(), changes)))
+                .toList())
+        .thenApply(_ -> MetadataReply.ofChanges(changesByTable));
+  }
+
+  private Stream<Map.Entry<String, Long>> streamChangedTables(Map<String, Long> zxidsByTable) {
+    return zxidsByTable.entrySet().stream()
+        .filter(entry -> getMirror(entry.getKey()).mayHaveChangesAfter(entry.getValue()));
+  }
+
+  private TableMirror getMirror(String table) {
+    return mirrors.computeIfAbsent(
+        table,
+        _ ->
+            new TableMirror(
+                table, session, store, () -> resumePolls(tables -> tables.contains(table))));
+  }
+
+  private void resumePolls(Predicate<Set<String>> tableFilter) {
+    waitingPolls.stream()
+        .filter(poll -> tableFilter.test(poll.tables()))
+        .toList()
+        .forEach(poll -> poll.resumed().complete(null));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.baton.controller.zookeeper;
+
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.Secrets;
+import dev.baton.common.TlsFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Properties;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.Configuration;
+import org.apache.zookeeper.server.auth.DigestLoginModule;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of the embedded ZooKeeper, tuned to elect a leader about a second after a fault. */
+final class ZooKeeperConfiguration extends QuorumPeerConfig {
+  /** A transaction that creates 1,000 environments rewrites every bucket of their table. */
+  static final int MAX_PACKET_BYTES = 64 << 20;
+
+  ZooKeeperConfiguration(MetadataServer.Settings settings) throws IOException, ConfigException {
+    parseProperties(buildProperties(settings));
+  }
+
+  /** Returns any free loopback port, because the only client is the controller's own gateway. */
+  @Override
+  public InetSocketAddress getClientPortAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  private static Properties buildProperties(MetadataServer.Settings settings) {
+    boolean usesTls = settings.credentials().tls() != null;
+    Properties properties = new Properties();
+    properties.setProperty("dataDir", settings.directory().toString());
+    properties.setProperty(
+        "quorumListenOnAllIPs", Boolean.toString(settings.bindHost().equals("0.0.0.0")));
+    properties.setProperty("standaloneEnabled", "false");
+    properties.setProperty("tickTime", "200");
+    properties.setProperty("syncLimit", "4");
+    properties.setProperty("initLimit", "10");
+    properties.setProperty("connectToLearnerMasterLimit", "5");
+    properties.setProperty("maxSessionTimeout", "30000");
+    properties.setProperty("sslQuorum", Boolean.toString(usesTls));
+    properties.setProperty("quorum.auth.enableSasl", "true");
+    properties.setProperty("quorum.auth.learnerRequireSasl", "true");
+    properties.setProperty("quorum.auth.serverRequireSasl", "true");
+    for (int index = 0; index < settings.members().size(); index++) {
+      MetadataServer.Member member = settings.members().get(index);
+      properties.setProperty(
+          "server." + (index + 1),
+          member.host() + ":" + member.quorumPort() + ":" + member.electionPort());
+    }
+    return properties;
+  }
+
+  /** Sets what ZooKeeper reads only from process-wide state. */
+  static void configureProcess(ClusterCredentials credentials) {
+    if (credentials.tls() != null) {
+      configureTls(credentials.tls());
+    }
+    configureAuthentication(credentials.secret());
+    System.setProperty("jute.maxbuffer", Integer.toString(MAX_PACKET_BYTES));
+    // One session needs no thread pools.
+    System.setProperty("zookeeper.nio.numSelectorThreads", "1");
+    System.setProperty("zookeeper.nio.numWorkerThreads", "0");
+    System.setProperty("zookeeper.commitProcessor.numWorkerThreads", "0");
+    // Closing a TLS socket waits for the peer, so a frozen leader would delay the election.
+    System.setProperty("zookeeper.learner.closeSocketAsync", "true");
+    System.setProperty("zookeeper.leader.closeSocketAsync", "true");
+    System.setProperty("zookeeper.learner.asyncSending", "true");
+    System.setProperty("zookeeper.admin.enableServer", "false");
+    System.setProperty("zookeeper.4lw.commands.whitelist", "");
+    System.setProperty("zookeeper.leaderConnectDelayDuringRetryMs", "60");
+    System.setProperty("zookeeper.cnxTimeout", "500");
+    System.setProperty("zookeeper.fastleader.minNotificationInterval", "50");
+    System.setProperty("zookeeper.fastleader.maxNotificationInterval", "400");
+    System.setProperty("zookeeper.preAllocSize", "8192");
+    System.setProperty("zookeeper.snapSizeLimitInKb", "131072");
+  }
+
+  private static void configureAuthentication(String secret) {
+    // FIPS mode disables the only shared-secret mechanism between servers.
+    System.setProperty("zookeeper.fips-mode", "false");
+    System.setProperty("zookeeper.enforce.auth.enabled", "true");
+    System.setProperty("zookeeper.enforce.auth.schemes", SecretAuthenticationProvider.SCHEME);
+    System.setProperty(
+        "zookeeper.authProvider.baton", SecretAuthenticationProvider.class.getName());
+    System.setProperty(
+        SecretAuthenticationProvider.SECRET_HASH_PROPERTY, Secrets.hashSecret(secret));
+    Map<String, String> login =
+        Map.of("username", "member", "password", secret, "user_member", secret);
+    Configuration.setConfiguration(
+        new Configuration() {
+          @Override
+          public AppConfigurationEntry @Nullable [] getAppConfigurationEntry(String name) {
+            return name.startsWith("Quorum")
+                ? new AppConfigurationEntry[] {
+                  new AppConfigurationEntry(
+                      DigestLoginModule.class.getName(),
+                      AppConfigurationEntry.LoginModuleControlFlag.REQUIRED,
+                      login)
+                }
+                : null;
+          }
+        });
+  }
+
+  private static void configureTls(TlsFiles tls) {
+    String prefix = "zookeeper.ssl.quorum.";
+    System.setProperty(prefix + "keyStore.location", tls.privateKey().toString());
+    System.setProperty(prefix + "keyStore.type", "PEM");
+    System.setProperty(prefix + "trustStore.location", tls.caCertificate().toString());
+    System.setProperty(prefix + "trustStore.type", "PEM");
+    // The cluster's authority signs only members, and all members are equally trusted.
+    System.setProperty(prefix + "hostnameVerification", "false");
+  }
+}

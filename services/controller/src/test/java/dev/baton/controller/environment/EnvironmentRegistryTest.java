@@ -1,0 +1,140 @@
+package dev.baton.controller.environment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.common.Secrets;
+import dev.baton.common.Versioned;
+import dev.baton.controller.FakeCluster;
+import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Tables;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EnvironmentRegistryTest {
+  private final FakeCluster cluster = new FakeCluster(8);
+  private final List<Map<String, Long>> propagatedVersions = new CopyOnWriteArrayList<>();
+  private final EnvironmentRegistry registry = createRegistry();
+
+  @Test
+  void choosesTheLeastLoadedPartitions() {
+    List<EnvironmentView> created =
+        registry.createEnvironments(
+            List.of(
+                new EnvironmentRequest("a", null, List.of(2, 0)),
+                new EnvironmentRequest("b", 4, null),
+                new EnvironmentRequest("c", null, null)));
+    assertThat(created)
+        .extracting(EnvironmentView::partitions)
+        .containsExactly(List.of(0, 2), List.of(1, 3, 4, 5), List.of(6));
+  }
+
+  @Test
+  void storesOnlyHashesAndAwaitsTheirPropagation() {
+    EnvironmentView created = createEnvironment(registry, "prod");
+    Versioned<Environment> stored =
+        cluster.metadata.readEntry(Tables.ENVIRONMENTS, "1").join().orElseThrow();
+
+    assertThat(stored.value().keys())
+        .containsExactly(
+            new ApiKey(ApiKey.Kind.INGEST, Secrets.hashSecret(created.ingestKey())),
+            new ApiKey(ApiKey.Kind.QUERY, Secrets.hashSecret(created.queryKey())));
+    assertThat(registry.getEnvironment("prod").ingestKey()).isNull();
+    assertThat(propagatedVersions).containsExactly(Map.of("1", stored.version()));
+  }
+
+  @Test
+  void rotationKeepsTheOldKeyUntilItIsRevoked() {
+    EnvironmentView created = createEnvironment(registry, "prod");
+    EnvironmentView rotated = registry.addKey("prod", ApiKey.Kind.INGEST);
+    assertThat(rotated.keys()).hasSize(3).containsAll(created.keys());
+
+    registry.revokeKey("prod", created.keys().getFirst().id());
+    assertThat(cluster.getEntry(Tables.ENVIRONMENTS, 1).keys())
+        .extracting(ApiKey::hash)
+        .containsExactly(
+            Secrets.hashSecret(created.queryKey()), Secrets.hashSecret(rotated.ingestKey()));
+    assertThatThrownBy(() -> registry.revokeKey("prod", "123"))
+        .hasMessageContaining("no key with id \"123\"");
+  }
+
+  @Test
+  void usedNameFailsTheWholeRequest() {
+    createEnvironment(registry, "prod");
+    assertThatThrownBy(() ->
+            registry.createEnvironments(
+                List.of(
+                    new EnvironmentRequest("new", 1, null),
+                    new EnvironmentRequest("prod", 1, null))))
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("\"prod\"");
+    assertThat(registry.listEnvironments())
+        .extracting(EnvironmentView::name)
+        .containsExactly("prod");
+  }
+
+  @Test
+  void concurrentControllersCreateEachNameOnce() {
+    AtomicInteger conflictCount = new AtomicInteger();
+    Stream.generate(this::createRegistry).limit(3).toList().parallelStream()
+        .forEach(controller -> {
+          for (int index = 0; index < 200; index++) {
+            try {
+              createEnvironment(controller, "environment-" + index);
+            } catch (ConflictException _) {
+              conflictCount.incrementAndGet();
+            }
+          }
+        });
+    assertThat(conflictCount).hasValue(400);
+    assertThat(MetadataReads.readValues(cluster.metadata, Tables.ENVIRONMENTS).join())
+        .extracting(Environment::name)
+        .hasSize(200)
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [{}]                                                      | name is required
+          [null]                                                    | must not be null
+          [{"name": " a"}]                                          | name " a"
+          [{"name": "a"}, {"name": "a"}]                            | name "a" is listed twice
+          [{"name": "a", "partition_count": 9}]                     | partition_count 9
+          [{"name": "a", "partitions": [8]}]                        | partitions: 8
+          [{"name": "a", "partitions": [1, 1]}]                     | 1 is listed twice
+          [{"name": "a", "partitions": []}]                         | at least one
+          [{"name": "a", "partitions": [1], "partition_count": 2}]  | contradicts
+          """)
+  void rejectsInvalidRequest(String body, String expectedMessage) {
+    assertThatThrownBy(() ->
+            registry.createEnvironments(
+                Arrays.asList(Json.parse(body.getBytes(UTF_8), EnvironmentRequest[].class))))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(registry.listEnvironments()).isEmpty();
+  }
+
+  private EnvironmentRegistry createRegistry() {
+    return new EnvironmentRegistry(cluster.metadata, 8, propagatedVersions::add);
+  }
+
+  private static EnvironmentView createEnvironment(EnvironmentRegistry registry, String name) {
+    return registry.createEnvironments(List.of(new EnvironmentRequest(name, 1, null))).getFirst();
+  }
+}

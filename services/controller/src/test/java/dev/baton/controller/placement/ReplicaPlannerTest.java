@@ -1,0 +1,140 @@
+package dev.baton.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.registry.NodeInfo;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaPlannerTest {
+  private final Set<String> lostNodes = new HashSet<>();
+  private List<NodeInfo> nodes = PreferencePlannerTest.createNodes(3);
+  private List<List<String>> replicas = Collections.nCopies(256, List.of());
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 7, 12})
+  void spreadsTwoReplicasOverDistinctZones(int nodeCount) {
+    nodes = PreferencePlannerTest.createNodes(nodeCount);
+    planUntilStable();
+    assertBalanced();
+  }
+
+  @Test
+  void rebalancesOntoAddedNodesAFewAtATime() {
+    planUntilStable();
+    nodes = PreferencePlannerTest.createNodes(6);
+    planStep((_, _) -> true);
+    assertThat(countReplicas("node-5")).isBetween(1L, 16L);
+
+    planUntilStable();
+    assertBalanced();
+  }
+
+  @Test
+  void dropsLostReplicaOnlyAfterItsReplacementHasCaughtUp() {
+    replicas = List.of(List.of("node-0", "node-1"));
+    lostNodes.add("node-1");
+    for (int step = 0; step < 3; step++) {
+      planStep((_, node) -> node.equals("node-0"));
+      assertThat(replicas.getFirst()).containsExactly("node-1", "node-0", "node-2");
+    }
+    planUntilStable();
+    assertThat(replicas.getFirst()).containsExactly("node-0", "node-2");
+  }
+
+  @Test
+  void keepsBothReplicasWhileBothAreLost() {
+    replicas = List.of(List.of("node-0", "node-1"));
+    lostNodes.addAll(replicas.getFirst());
+    planUntilStable();
+    assertThat(replicas.getFirst()).containsExactly("node-0", "node-1");
+  }
+
+  @Test
+  void returningNodeRegainsItsPartitions() {
+    planUntilStable();
+    List<Set<String>> initial = replicas.stream().map(Set::copyOf).toList();
+    lostNodes.add("node-1");
+    planUntilStable();
+    assertThat(countReplicas("node-1")).isZero();
+
+    lostNodes.clear();
+    planUntilStable();
+    assertThat(replicas.stream().map(Set::copyOf).toList()).isEqualTo(initial);
+  }
+
+  @Test
+  void randomFailuresNeverRemoveTheLastCopy() {
+    Simulation.runSeeds(300, simulation -> new ReplicaPlannerTest().runRandomFailures(simulation));
+  }
+
+  private void runRandomFailures(Simulation simulation) {
+    nodes = PreferencePlannerTest.createNodes(simulation.random().nextInt(3, 8));
+    replicas = Collections.nCopies(12, List.of());
+    planUntilStable();
+    List<Set<String>> copies = replicas.stream().<Set<String>>map(HashSet::new).toList();
+    for (int step = 0; step < 100; step++) {
+      String toggled = simulation.drawElement(nodes).name();
+      if (!lostNodes.remove(toggled) && simulation.drawBoolean(0.5)) {
+        lostNodes.add(toggled);
+      }
+      planStep(
+          (partition, node) -> !lostNodes.contains(node) && copies.get(partition).contains(node));
+      for (int partition = 0; partition < copies.size(); partition++) {
+        Set<String> holders = copies.get(partition);
+        holders.retainAll(replicas.get(partition));
+        assertThat(holders).isNotEmpty();
+        assertThat(replicas.get(partition)).doesNotHaveDuplicates().hasSizeBetween(2, 3);
+        if (!lostNodes.containsAll(holders)) {
+          holders.add(simulation.drawElement(replicas.get(partition)));
+        }
+      }
+    }
+    lostNodes.clear();
+    planUntilStable();
+    assertBalanced();
+  }
+
+  private void planStep(BiPredicate<Integer, String> isCaughtUp) {
+    List<String> eligibleNodes =
+        nodes.stream().map(NodeInfo::name).filter(node -> !lostNodes.contains(node)).toList();
+    replicas =
+        new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, isCaughtUp)
+            .planReplicas(replicas);
+  }
+
+  private void planUntilStable() {
+    for (int step = 0; step < 100; step++) {
+      List<List<String>> previous = replicas;
+      planStep((_, node) -> !lostNodes.contains(node));
+      if (replicas.equals(previous)) {
+        return;
+      }
+    }
+    throw new AssertionError("the placement still changes after 100 steps");
+  }
+
+  private void assertBalanced() {
+    int replicaCount = Math.min(2, nodes.size());
+    assertThat(replicas)
+        .allSatisfy(list ->
+            assertThat(new FailureDomains(nodes).listDomains(list))
+                .hasSize(replicaCount)
+                .doesNotHaveDuplicates());
+    long meanCount = (long) replicas.size() * replicaCount / nodes.size();
+    assertThat(nodes)
+        .allSatisfy(
+            node -> assertThat(countReplicas(node.name())).isBetween(meanCount - 1, meanCount + 2));
+  }
+
+  private long countReplicas(String node) {
+    return replicas.stream().filter(list -> list.contains(node)).count();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.baton.controller.simulation;
+
+import dev.baton.controller.switching.SwitchAction;
+import dev.baton.controller.switching.SwitchRequest;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.writer.simulation.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts and interrupts switches through any controller, also in the middle of a handoff. */
+final class RandomOperator {
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SimulatedControllers controllers;
+  private final List<String> switchIds = new ArrayList<>(List.of("1"));
+  private boolean isStopped;
+
+  RandomOperator(SimulatedCluster cluster, SimulatedControllers controllers) {
+    this.cluster = cluster;
+    this.simulation = cluster.simulation();
+    this.controllers = controllers;
+    controllers.setCommandListener(() -> {
+      if (simulation.drawBoolean(0.25)) {
+        simulation.schedule(simulation.random().nextLong(40), this::applyRandomAction);
+      }
+    });
+    scheduleRequest(simulation.random().nextLong(500, 4_000));
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void scheduleRequest(long maxGapMs) {
+    simulation.schedule(
+        simulation.random().nextLong(maxGapMs),
+        () -> {
+          if (!isStopped) {
+            do {
+              if (simulation.drawBoolean(0.5)) {
+                startRandomSwitch();
+              } else {
+                applyRandomAction();
+              }
+            } while (simulation.drawBoolean(0.3));
+            scheduleRequest(maxGapMs);
+          }
+        });
+  }
+
+  private void startRandomSwitch() {
+    List<Integer> partitions =
+        simulation.drawBoolean(0.3)
+            ? List.of(simulation.random().nextInt(cluster.partitionCount()))
+            : null;
+    controllers
+        .drawSwitchStore()
+        .startSwitch(
+            new SwitchRequest(
+                simulation.drawElement(SimulatedCluster.LOG_CLUSTERS), partitions, null, 0, false))
+        .thenAccept(switchIds::add);
+  }
+
+  private void applyRandomAction() {
+    if (!isStopped) {
+      controllers
+          .drawSwitchStore()
+          .applyAction(
+              simulation.drawBoolean(0.8) ? switchIds.getLast() : simulation.drawElement(switchIds),
+              simulation.drawElement(List.of(SwitchAction.values())));
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.baton.controller.simulation;
+
+import dev.baton.controller.switching.Switch;
+import dev.baton.controller.switching.SwitchHistory;
+import dev.baton.controller.switching.SwitchPlan;
+import dev.baton.controller.switching.SwitchState;
+import dev.baton.log.route.Route;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.writer.simulation.SimulatedCluster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks the true metadata after every change of a route or a switch. */
+final class SwitchInvariants {
+  private final Simulation simulation;
+  private final TableCache<Route> routes;
+  private final TableCache<SwitchHistory> history;
+  private final Map<String, Route> previousRoutes = new HashMap<>();
+  private final Map<String, SwitchState> previousStates = new HashMap<>();
+  private final Set<String> transitions = new TreeSet<>();
+
+  SwitchInvariants(SimulatedCluster cluster) {
+    simulation = cluster.simulation();
+    routes = cluster.getTable(Tables.ROUTES);
+    history = cluster.getTable(SwitchHistory.TABLE);
+    routes.addListener(this::checkRouteChange);
+    history.addListener(_ -> checkSwitchChange());
+  }
+
+  /** Returns the changes of state that occurred, such as {@code running>paused}. */
+  Set<String> getTransitions() {
+    return transitions;
+  }
+
+  List<Switch> listUnfinishedSwitches() {
+    return listSwitches().stream().filter(candidate -> !candidate.isFinished()).toList();
+  }
+
+  private void checkRouteChange(String key) {
+    Route route = routes.getValue(key).orElseThrow();
+    Route previous = Objects.requireNonNullElse(previousRoutes.put(key, route), route);
+    if (!route.currentSegment().logCluster().equals(previous.currentSegment().logCluster())) {
+      checkInvariant("NothingMovesAfterTheSwitchHasFinished", !listUnfinishedSwitches().isEmpty());
+    }
+    if (isLeavingCluster(route) && !route.pendingSegment().equals(previous.pendingSegment())) {
+      String destination = route.segments().getLast().logCluster();
+      checkInvariant(
+          "LateCommandHasNoEffect",
+          listSwitches().stream()
+              .anyMatch(candidate -> requestsMove(candidate, route.partition(), destination)));
+    }
+  }
+
+  private void checkSwitchChange() {
+    checkInvariant("AtMostOneSwitchIsUnfinished", listUnfinishedSwitches().size() <= 1);
+    for (Switch current : listSwitches()) {
+      SwitchState previous = previousStates.put(current.id(), current.state());
+      if (previous != null && previous != current.state()) {
+        transitions.add(previous + ">" + current.state());
+        if (current.isFinished()) {
+          checkResult(current);
+        }
+      }
+    }
+  }
+
+  private void checkResult(Switch finished) {
+    SwitchPlan plan = finished.plan();
+    long movedCount =
+        routes.listValues().stream()
+            .filter(route ->
+                plan.sources().containsKey(route.partition())
+                    && route.currentSegment().logCluster().equals(plan.target()))
+            .count();
+    checkInvariant(
+        "NoSuccessorIsPendingAtTheEnd",
+        routes.listValues().stream().noneMatch(SwitchInvariants::isLeavingCluster));
+    checkInvariant("MovedCountIsExact", finished.result().movedCount() == movedCount);
+    checkInvariant(
+        "CompletionMovesEverything",
+        finished.state() != SwitchState.COMPLETED || movedCount == plan.sources().size());
+    checkInvariant(
+        "RollbackReturnsEverything",
+        finished.state() != SwitchState.ROLLED_BACK || movedCount == 0);
+  }
+
+  private static boolean requestsMove(Switch candidate, int partition, String destination) {
+    String source = candidate.plan().sources().get(partition);
+    return (candidate.state() == SwitchState.RUNNING
+            && source != null
+            && destination.equals(candidate.plan().target()))
+        || (candidate.state() == SwitchState.ROLLING_BACK && destination.equals(source));
+  }
+
+  private static boolean isLeavingCluster(Route route) {
+    return !route.segments().getLast().logCluster().equals(route.currentSegment().logCluster());
+  }
+
+  private List<Switch> listSwitches() {
+    return history.getValue(Tables.SINGLETON_KEY).map(SwitchHistory::switches).orElse(List.of());
+  }
+
+  private void checkInvariant(String name, boolean holds) {
+    simulation.checkInvariant(name, holds, () -> listSwitches() + " " + routes.listValues());
+  }
+}

@@ -1,0 +1,215 @@
+package dev.baton.ingest;
+
+import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.ingest.admission.AppendWindows;
+import dev.baton.ingest.admission.BodyBuffer;
+import dev.baton.ingest.admission.EncoderPool;
+import dev.baton.ingest.admission.RequestMemoryPool;
+import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.SizeLimitException;
+import dev.baton.ingest.decode.Submission;
+import dev.baton.ingest.protocol.Protocol;
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.transport.http.BodyReceiver;
+import dev.baton.transport.http.HttpErrors;
+import dev.baton.transport.http.HttpException;
+import dev.baton.transport.http.HttpResponse;
+import dev.baton.transport.http.RequestHead;
+import dev.baton.transport.http.StreamingHandler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** Takes each request of one protocol from its head to its ack: admit, buffer, encode, append. */
+final class IngestEndpoint implements StreamingHandler {
+  /** How long after its last byte a request is refused, if the log has not confirmed it. */
+  private static final long HOLD_TIMEOUT_MS = 4_500;
+
+  /**
+   * A large request's own encoding extends its timeout by up to this. The total must stay below the
+   * one minute of margin in the deduplication window.
+   */
+  private static final long MAX_ENCODING_EXTENSION_MS = 30_000;
+
+  // With a shorter delay, clients would spend their few attempts during one takeover.
+  private static final int MIN_RETRY_AFTER_SECONDS = 2;
+  private static final int MAX_RETRY_AFTER_SECONDS = 4;
+
+  /** What all endpoints of a node share. */
+  record Pipeline(
+      KeyAuthenticator keys,
+      RequestMemoryPool budget,
+      EncoderPool encoders,
+      AppendWindows windows,
+      int maxBodyBytes) {}
+
+  private final Protocol protocol;
+  private final Pipeline pipeline;
+  private final IngestMetrics metrics;
+
+  IngestEndpoint(Protocol protocol, Pipeline pipeline, MeterRegistry meters) {
+    this.protocol = protocol;
+    this.pipeline = pipeline;
+    this.metrics = new IngestMetrics(meters, protocol.label());
+  }
+
+  @Override
+  public BodyReceiver startRequest(RequestHead head, Consumer<HttpResponse> responder) {
+    try {
+      return new Request(head, responder);
+    } catch (RuntimeException e) {
+      responder.accept(createRefusal(head, e));
+      return BodyReceiver.DISCARD;
+    }
+  }
+
+  /** The same ID always gives the same partition, whose writer then recognizes a repeated batch. */
+  private static int selectPartition(Environment environment, BatchId id) {
+    List<Integer> partitions = environment.partitions();
+    // With the sum, each half of the ID stays uniformly distributed within a partition.
+    return partitions.get((int) Math.unsignedMultiplyHigh(id.high() + id.low(), partitions.size()));
+  }
+
+  private HttpResponse createRefusal(RequestHead head, Throwable failure) {
+    HttpException error =
+        Futures.unwrapCause(failure) instanceof SizeLimitException tooLarge
+            ? new HttpException(413, String.valueOf(tooLarge.getMessage()))
+            : HttpErrors.classifyFailure(failure);
+    metrics.recordRefusal(error.status());
+    if (!HttpErrors.isRetryable(error.status())) {
+      return protocol.createFailure(head, error, 0);
+    }
+    int retryAfterSeconds =
+        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_SECONDS, MAX_RETRY_AFTER_SECONDS + 1);
+    return protocol
+        .createFailure(head, error, retryAfterSeconds)
+        .withHeader("retry-after", Integer.toString(retryAfterSeconds));
+  }
+
+  /** Runs on a network thread until its body ends, then on an encoder's, then on the log's. */
+  private final class Request implements BodyReceiver {
+    private final RequestHead head;
+    private final Consumer<HttpResponse> responder;
+    private final Environment environment;
+    private final BodyDecoder decoder;
+    private final RequestMemoryPool.Reservation reservation;
+    private final BodyBuffer body;
+    private long receivedAtMs;
+    private int receivedBytes;
+
+    Request(RequestHead head, Consumer<HttpResponse> responder) {
+      this.head = head;
+      this.responder = responder;
+      environment = pipeline.keys().authenticateRequest(head, ApiKey.Kind.INGEST);
+      decoder = protocol.selectDecoder(head);
+      pipeline.encoders().checkBacklog(environment.id());
+      reservation = pipeline.budget().openReservation(environment.id());
+      String contentLength = head.header("content-length");
+      body =
+          new BodyBuffer(
+              reservation,
+              contentLength == null ? -1 : Long.parseLong(contentLength),
+              pipeline.maxBodyBytes());
+    }
+
+    @Override
+    public void onData(ByteBuffer chunk) {
+      try {
+        body.appendChunk(chunk);
+      } catch (RuntimeException e) {
+        sendRefusal(e);
+      }
+    }
+
+    @Override
+    public void onEnd() {
+      receivedAtMs = ThreadEventLoop.readMonotonicMs();
+      try {
+        pipeline
+            .encoders()
+            .encodeBatch(createSubmission())
+            .thenCompose(this::appendBatch)
+            .whenComplete((response, failure) -> {
+              if (failure == null) {
+                sendResponse(response);
+              } else {
+                sendRefusal(failure);
+              }
+            });
+      } catch (RuntimeException e) {
+        sendRefusal(e);
+      }
+    }
+
+    @Override
+    public void onAbort() {
+      reservation.releaseMemory();
+    }
+
+    private Submission createSubmission() {
+      Protocol.Payload payload = protocol.extractPayload(head, body.takeBody());
+      receivedBytes = payload.bytes().length();
+      String idempotencyKey = Objects.requireNonNullElse(head.header("idempotency-key"), "");
+      return new Submission(
+          environment.id(),
+          idempotencyKey,
+          decoder,
+          payload.compression(),
+          payload.bytes(),
+          System.currentTimeMillis());
+    }
+
+    private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {
+      Batch batch = encoded.batch();
+      int partition = selectPartition(environment, batch.id());
+      int blockBytes = batch.payload().length;
+      if (batch.eventCount() == 0) {
+        return CompletableFuture.completedFuture(
+            createAck(batch, partition, Checkpoint.START.position()));
+      }
+      if (blockBytes > Batch.MAX_PAYLOAD_BYTES) {
+        throw SizeLimitException.ofBatch("the encoded batch", Batch.MAX_PAYLOAD_BYTES);
+      }
+      reservation.resizeTo((long) BodyBuffer.REQUEST_OVERHEAD_BYTES + blockBytes);
+      long timeoutMs =
+          HOLD_TIMEOUT_MS
+              + Math.min(encoded.largeRequestEncodingMs(), MAX_ENCODING_EXTENSION_MS)
+              - measureAgeMs();
+      return pipeline
+          .windows()
+          .appendBatch(partition, batch, timeoutMs)
+          .thenApply(position -> createAck(batch, partition, position));
+    }
+
+    private HttpResponse createAck(Batch batch, int partition, Position position) {
+      metrics.recordAck(batch, receivedBytes, measureAgeMs());
+      return protocol
+          .createSuccess(head, batch.eventCount())
+          .withHeader("baton-position", partition + ":" + position);
+    }
+
+    private void sendRefusal(Throwable failure) {
+      sendResponse(createRefusal(head, failure));
+    }
+
+    private void sendResponse(HttpResponse response) {
+      reservation.releaseMemory();
+      responder.accept(response);
+    }
+
+    private long measureAgeMs() {
+      return ThreadEventLoop.readMonotonicMs() - receivedAtMs;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.baton.ingest;
+
+import dev.baton.common.Service;
+import dev.baton.ingest.admission.AppendWindows;
+import dev.baton.ingest.admission.EncoderPool;
+import dev.baton.ingest.admission.RequestMemoryPool;
+import dev.baton.ingest.decode.Limits;
+import dev.baton.ingest.otlp.Signal;
+import dev.baton.ingest.protocol.EventsProtocol;
+import dev.baton.ingest.protocol.OtlpGrpcProtocol;
+import dev.baton.ingest.protocol.OtlpHttpProtocol;
+import dev.baton.ingest.protocol.Protocol;
+import dev.baton.log.PartitionedLog;
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeContext;
+import dev.baton.transport.http.HttpResponse;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Serves OTLP and the Events API on a node's client port. */
+public final class IngestService {
+  /** A heap smaller than this multiple of the request limit lowers the limit. */
+  private static final int HEAP_PER_BODY_BYTE = 7;
+
+  private IngestService() {}
+
+  /** Adds the routes. Close the HTTP server first, so that requests in progress are answered. */
+  public static Service start(NodeContext node, KeyAuthenticator keys, PartitionedLog log) {
+    return start(
+        node,
+        keys,
+        log,
+        Runtime.getRuntime().availableProcessors(),
+        Runtime.getRuntime().maxMemory());
+  }
+
+  static Service start(
+      NodeContext node, KeyAuthenticator keys, PartitionedLog log, int coreCount, long heapBytes) {
+    int maxBodyBytes = (int) Math.min(Limits.MAX_REQUEST_BYTES, heapBytes / HEAP_PER_BODY_BYTE);
+    RequestMemoryPool budget = new RequestMemoryPool(heapBytes / 4);
+    EncoderPool encoders = new EncoderPool(coreCount, heapBytes, maxBodyBytes);
+    IngestEndpoint.Pipeline pipeline =
+        new IngestEndpoint.Pipeline(keys, budget, encoders, new AppendWindows(log), maxBodyBytes);
+    MeterRegistry meters = node.cluster().meters();
+    Gauge.builder("baton.ingest.held.bytes", budget::getUsedBytes).register(meters);
+    listProtocols()
+        .forEach((path, protocol) ->
+            node.http()
+                .addStreamingRoute("POST", path, new IngestEndpoint(protocol, pipeline, meters)));
+    node.http()
+        .addRoute(
+            "GET",
+            "/1/auth",
+            request -> describeKey(keys.authenticateRequest(request, ApiKey.Kind.INGEST)));
+    return encoders;
+  }
+
+  private static Map<String, Protocol> listProtocols() {
+    Map<String, Protocol> protocolsByPath = new LinkedHashMap<>();
+    protocolsByPath.put("/1/batch/{dataset}", EventsProtocol.BATCH);
+    protocolsByPath.put("/1/events/{dataset}", EventsProtocol.SINGLE_EVENT);
+    for (Signal signal : Signal.values()) {
+      protocolsByPath.put(signal.httpPath(), new OtlpHttpProtocol(signal));
+      protocolsByPath.put(signal.grpcPath(), new OtlpGrpcProtocol(signal));
+    }
+    return protocolsByPath;
+  }
+
+  /** Returns what Honeycomb's clients expect when they verify a key. */
+  private static HttpResponse describeKey(Environment environment) {
+    return HttpResponse.ofJson(
+        200,
+        Map.of(
+            "type", "ingest",
+            "api_key_access", Map.of("events", true, "createDatasets", true),
+            "environment", Map.of("name", environment.name(), "slug", environment.name()),
+            "team", Map.of("name", "Baton", "slug", "baton")));
+  }
+}

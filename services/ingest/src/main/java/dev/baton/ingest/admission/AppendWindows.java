@@ -1,0 +1,115 @@
+package dev.baton.ingest.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.transport.http.HttpException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Limits the bytes that an environment has in flight to one partition. The log serves batches in
+ * order of arrival, so when it is the bottleneck a backlog must wait here, where it delays no other
+ * environment. Thread-safe; the {@link RequestMemoryPool} bounds the waiting batches.
+ */
+public final class AppendWindows {
+  /** At an ack latency of 50 ms, this allows about 170,000 events/s per node and partition. */
+  static final int WINDOW_BYTES = 1 << 20;
+
+  /** A batch sent with less time would probably be stored and yet refused, and so sent twice. */
+  private static final long MIN_APPEND_TIMEOUT_MS = 500;
+
+  private record Key(int environmentId, int partition) {}
+
+  private record Waiter(int sizeBytes, CompletableFuture<Boolean> isAdmitted) {}
+
+  private static final class Window {
+    final Deque<Waiter> waiters = new ArrayDeque<>(0);
+    long usedBytes;
+  }
+
+  private final PartitionedLog log;
+  private final Map<Key, Window> windows = new HashMap<>();
+
+  public AppendWindows(PartitionedLog log) {
+    this.log = log;
+  }
+
+  /** Fails with a 429 if the batch was never sent, and with a 503 if it may have been stored. */
+  public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+    long deadlineMs = ThreadEventLoop.readMonotonicMs() + timeoutMs;
+    Key key = new Key(batch.environmentId(), partition);
+    return reserveBytes(key, batch.payload().length)
+        .completeOnTimeout(false, timeoutMs - MIN_APPEND_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .thenCompose(isAdmitted ->
+            isAdmitted
+                ? sendBatch(key, batch, deadlineMs - ThreadEventLoop.readMonotonicMs())
+                : CompletableFuture.failedFuture(
+                    new HttpException(
+                        429,
+                        "the environment sends more than partition " + partition + " confirms")));
+  }
+
+  private CompletableFuture<Position> sendBatch(Key key, Batch batch, long timeoutMs) {
+    // After a pause of the process, an expired batch could arrive outside the deduplication window.
+    CompletableFuture<Position> appended =
+        timeoutMs > 0
+            ? log.appendBatch(key.partition(), batch, timeoutMs)
+            : CompletableFuture.failedFuture(new TimeoutException());
+    return appended.handle((position, failure) -> {
+      releaseBytes(key, batch.payload().length);
+      if (failure != null) {
+        throw new UnavailableException(
+            "partition " + key.partition() + " did not confirm the batch; send it again", failure);
+      }
+      return position;
+    });
+  }
+
+  private synchronized CompletableFuture<Boolean> reserveBytes(Key key, int sizeBytes) {
+    Window window = windows.computeIfAbsent(key, _ -> new Window());
+    if (window.usedBytes < WINDOW_BYTES) {
+      window.usedBytes += sizeBytes;
+      return CompletableFuture.completedFuture(true);
+    }
+    window.waiters.add(new Waiter(sizeBytes, new CompletableFuture<>()));
+    return window.waiters.getLast().isAdmitted();
+  }
+
+  private void releaseBytes(Key key, int sizeBytes) {
+    for (Waiter waiter : transferBytes(key, sizeBytes)) {
+      if (!waiter.isAdmitted().complete(true)) {
+        releaseBytes(key, waiter.sizeBytes());
+      }
+    }
+  }
+
+  /** Frees {@code sizeBytes}, and returns the waiters for which it has reserved bytes instead. */
+  private synchronized List<Waiter> transferBytes(Key key, int sizeBytes) {
+    Window window = requireNonNull(windows.get(key));
+    window.usedBytes -= sizeBytes;
+    List<Waiter> admitted = new ArrayList<>();
+    while (window.usedBytes < WINDOW_BYTES && !window.waiters.isEmpty()) {
+      Waiter waiter = window.waiters.remove();
+      if (!waiter.isAdmitted().isDone()) {
+        window.usedBytes += waiter.sizeBytes();
+        admitted.add(waiter);
+      }
+    }
+    if (window.usedBytes == 0) {
+      windows.remove(key);
+    }
+    return admitted;
+  }
+}

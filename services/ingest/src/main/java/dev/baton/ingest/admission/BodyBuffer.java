@@ -1,0 +1,67 @@
+package dev.baton.ingest.admission;
+
+import dev.baton.ingest.decode.SizeLimitException;
+import dev.baton.ingest.decode.Slice;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Collects a request body in one array, which the reservation covers. The array grows with the
+ * bytes that have arrived, so a client cannot hold much memory by declaring a length.
+ */
+public final class BodyBuffer {
+  /** Covers a request's headers and objects, so that the budget also bounds their number. */
+  public static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+
+  private static final int MAX_INITIAL_BYTES = 256 << 10;
+  private static final int INITIAL_CHUNKED_BYTES = 16 << 10;
+
+  private final RequestMemoryPool.Reservation reservation;
+  private final long declaredBytes;
+  private final int maxBytes;
+  private byte[] array = {};
+  private int size;
+
+  /** {@code declaredBytes} is -1 for a body of unknown length. */
+  public BodyBuffer(RequestMemoryPool.Reservation reservation, long declaredBytes, int maxBytes) {
+    this.reservation = reservation;
+    this.declaredBytes = declaredBytes;
+    this.maxBytes = maxBytes;
+    checkSize(declaredBytes);
+    reservation.resizeTo(REQUEST_OVERHEAD_BYTES);
+  }
+
+  public void appendChunk(ByteBuffer chunk) {
+    int length = chunk.remaining();
+    if (length > array.length - size) {
+      growArray(size + length);
+    }
+    chunk.get(array, size, length);
+    size += length;
+  }
+
+  /** Returns the body, and drops this buffer's reference to it. */
+  public Slice takeBody() {
+    Slice body = new Slice(array, 0, size);
+    array = new byte[0];
+    size = 0;
+    return body;
+  }
+
+  private void growArray(int requiredBytes) {
+    checkSize(requiredBytes);
+    long preferredBytes =
+        declaredBytes < 0
+            ? Math.max(INITIAL_CHUNKED_BYTES, 2L * array.length)
+            : Math.min(declaredBytes, Math.max(MAX_INITIAL_BYTES, 8L * array.length));
+    int capacity = Math.clamp(preferredBytes, requiredBytes, maxBytes);
+    reservation.resizeTo((long) REQUEST_OVERHEAD_BYTES + capacity);
+    array = Arrays.copyOf(array, capacity);
+  }
+
+  private void checkSize(long byteCount) {
+    if (byteCount > maxBytes) {
+      throw SizeLimitException.ofBatch("the body", maxBytes);
+    }
+  }
+}

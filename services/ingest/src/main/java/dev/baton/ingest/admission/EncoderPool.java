@@ -1,0 +1,164 @@
+package dev.baton.ingest.admission;
+
+import dev.baton.common.FatalErrors;
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.ingest.decode.BatchEncoder;
+import dev.baton.ingest.decode.SizeLimitException;
+import dev.baton.ingest.decode.Submission;
+import dev.baton.log.Batch;
+import dev.baton.transport.http.HttpException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that turn requests into batches, so that network threads never do. Most requests run
+ * in the small lane, which has a thread per core and little memory for each. One that does not fit
+ * there starts again in the large lane, whose thread count the heap size bounds.
+ */
+public final class EncoderPool implements Service {
+  private static final int SMALL_BODY_BYTES = 2 << 20;
+
+  /** What one thread encodes in about 5 ms. A smaller backlog does not wake a second one. */
+  private static final int BACKLOG_BYTES_PER_THREAD = 2 << 20;
+
+  /** The fixed cost of a request, as an equivalent body size. */
+  private static final int REQUEST_COST_BYTES = 32 << 10;
+
+  /** The heap size per thread of a lane, as a multiple of its largest body. */
+  private static final int HEAP_PER_SMALL_THREAD = 32;
+
+  private static final int HEAP_PER_LARGE_THREAD = 14;
+
+  /** An environment whose requests wait this long for a thread is refused further ones. */
+  private static final long MAX_ADMISSION_DELAY_MS = 2_000;
+
+  private static final long MAX_QUEUE_DELAY_MS = 4_000;
+
+  /**
+   * The batch of one request.
+   *
+   * @param largeRequestEncodingMs how long it ran in the large lane, without time in a queue; 0 if
+   *     it is small
+   */
+  public record Result(Batch batch, long largeRequestEncodingMs) {}
+
+  private record Task(
+      Submission request,
+      long estimatedBytes,
+      long enqueuedAtMs,
+      CompletableFuture<Result> result) {}
+
+  private final FairQueue<Task> smallRequestQueue;
+  private final FairQueue<Task> largeRequestQueue;
+  private final List<Thread> threads = new ArrayList<>();
+
+  public EncoderPool(int coreCount, long heapBytes, int maxBodyBytes) {
+    smallRequestQueue =
+        new FairQueue<>(
+            Math.clamp(heapBytes / HEAP_PER_SMALL_THREAD / SMALL_BODY_BYTES, 1, coreCount),
+            task -> REQUEST_COST_BYTES + task.estimatedBytes(),
+            BACKLOG_BYTES_PER_THREAD);
+    largeRequestQueue =
+        new FairQueue<>(
+            Math.clamp(heapBytes / HEAP_PER_LARGE_THREAD / maxBodyBytes, 1, coreCount), _ -> 1, 1);
+    startLane(
+        "small",
+        smallRequestQueue,
+        SMALL_BODY_BYTES,
+        (task, _) -> largeRequestQueue.addTask(task.request().environmentId(), task));
+    startLane(
+        "large",
+        largeRequestQueue,
+        maxBodyBytes,
+        (task, failure) -> task.result().completeExceptionally(failure));
+  }
+
+  /** Throws a 429 if the environment already has more work queued than it can get done in time. */
+  public void checkBacklog(int environmentId) {
+
+    long delayMs =
+        Math.max(
+            measureDelayMs(smallRequestQueue.findOldestTask(environmentId)),
+            measureDelayMs(largeRequestQueue.findOldestTask(environmentId)));
+    if (delayMs > MAX_ADMISSION_DELAY_MS) {
+      throw createOverloadError(delayMs);
+    }
+  }
+
+  /** Completes on a thread of the pool. */
+  public CompletableFuture<Result> encodeBatch(Submission request) {
+    long estimatedBytes = request.compression().estimatePlainBytes(request.body());
+    Task task =
+        new Task(
+            request, estimatedBytes, ThreadEventLoop.readMonotonicMs(), new CompletableFuture<>());
+    (estimatedBytes <= SMALL_BODY_BYTES ? smallRequestQueue : largeRequestQueue)
+        .addTask(request.environmentId(), task);
+    return task.result();
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void startLane(
+      String name,
+      FairQueue<Task> lane,
+      int maxBodyBytes,
+      BiConsumer<Task, SizeLimitException> onTooLarge) {
+    for (int i = 0; i < lane.workerCount(); i++) {
+      BatchEncoder encoder = new BatchEncoder(maxBodyBytes);
+      threads.add(
+          Thread.ofPlatform()
+              .name("encoder-" + name + "-" + i)
+              .daemon()
+              .uncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure))
+              .start(() -> runWorker(lane, encoder, onTooLarge)));
+    }
+  }
+
+  private void runWorker(
+      FairQueue<Task> lane, BatchEncoder encoder, BiConsumer<Task, SizeLimitException> onTooLarge) {
+    try (encoder) {
+      while (true) {
+        runNextTask(lane, encoder, onTooLarge);
+      }
+    } catch (InterruptedException _) {
+      // The pool is closed.
+    }
+  }
+
+  private void runNextTask(
+      FairQueue<Task> lane, BatchEncoder encoder, BiConsumer<Task, SizeLimitException> onTooLarge)
+      throws InterruptedException {
+    Task task = lane.takeTask();
+    long startNs = System.nanoTime();
+    try {
+      long delayMs = measureDelayMs(task);
+      if (delayMs > MAX_QUEUE_DELAY_MS) {
+        throw createOverloadError(delayMs);
+      }
+      Batch batch = encoder.encodeBatch(task.request());
+      long encodingMs = (System.nanoTime() - startNs) / 1_000_000;
+      task.result().complete(new Result(batch, lane.equals(largeRequestQueue) ? encodingMs : 0));
+    } catch (SizeLimitException e) {
+      onTooLarge.accept(task, e);
+    } catch (RuntimeException e) {
+      task.result().completeExceptionally(e);
+    }
+    lane.finishTask(task.request().environmentId(), task, System.nanoTime() - startNs);
+  }
+
+  private static long measureDelayMs(@Nullable Task task) {
+    return task == null ? 0 : ThreadEventLoop.readMonotonicMs() - task.enqueuedAtMs();
+  }
+
+  private static HttpException createOverloadError(long delayMs) {
+    return new HttpException(
+        429, "the environment's requests have waited " + delayMs + " ms for this node's CPU");
+  }
+}

@@ -1,0 +1,336 @@
+package dev.baton.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnknownFieldSet;
+import dev.baton.common.Conditions;
+import dev.baton.common.Futures;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.common.Secrets;
+import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
+import dev.baton.ingest.admission.AppendWindows;
+import dev.baton.ingest.admission.EncoderPool;
+import dev.baton.ingest.admission.RequestMemoryPool;
+import dev.baton.ingest.otlp.Signal;
+import dev.baton.log.Position;
+import dev.baton.metadata.InMemoryMetadataStore;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeContext;
+import dev.baton.node.TestNodes;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IngestServiceTest {
+  private static final String EVENT = "[{'data':{'a':1}}]";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final ScriptedLog log = new ScriptedLog();
+  private final HttpClient client = HttpClient.newHttpClient();
+  private TestNodes nodes;
+  private NodeContext node;
+  private Service ingest;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) {
+    MetadataStore metadata = new InMemoryMetadataStore();
+    for (int id : List.of(1, 2)) {
+      List<ApiKey> keys =
+          List.of(
+              new ApiKey(ApiKey.Kind.INGEST, Secrets.hashSecret("key" + id)),
+              new ApiKey(ApiKey.Kind.QUERY, Secrets.hashSecret("query" + id)));
+      metadata
+          .updateEntry(
+              Tables.ENVIRONMENTS,
+              Integer.toString(id),
+              _ -> new Environment(id, "environment" + id, List.of(3, 5, 8), keys))
+          .join();
+    }
+    nodes = new TestNodes(metadata, directory);
+    node = nodes.startNode("ingest-1", Role.INGEST, "a");
+    ingest = IngestService.start(node, new KeyAuthenticator(node), log, 2, 56 << 20);
+  }
+
+  @AfterEach
+  void stopNode() {
+    Conditions.waitUntil("all memory is released", TIMEOUT, () -> readHeldBytes() == 0);
+    client.close();
+    nodes.close();
+    ingest.close();
+  }
+
+  @Test
+  void acksWithThePositionAndUsesAllPartitions() {
+    for (int i = 0; i < 60; i++) {
+      HttpResponse<String> response =
+          postJson("/1/batch/my%20api", "[{'data':{'a':1}},{'data':{}}]");
+      assertThat(response.body()).isEqualTo("[{\"status\":202},{\"status\":202}]");
+      assertThat(response.headers().firstValue("Baton-Position"))
+          .hasValue(log.appends.getLast().partition() + ":2:7");
+    }
+    assertThat(log.appends).extracting(ScriptedLog.Append::partition).containsOnly(3, 5, 8);
+    assertThat(
+            TestBatches.readEvents(log.appends.getLast().batch())
+                .getFirst()
+                .get("dataset")
+                .asText())
+        .isEqualTo("my api");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          false | /1/batch/a | [{'data':{'a':1}}]
+          false | /1/batch/a | [{'time':'2027-01-01T00:00:00.123000Z','data':{}}]
+          true | /1/batch/a | [{'time':'2027-01-01T00:00:00.123001Z','data':{}}]
+          true | /1/batch/a | [{'time':1772368245.1234,'data':{}}]
+          true | /1/events/a | {'trace.span_id':'abc'}
+          true | /v1/traces | {'resourceSpans':[{'scopeSpans':[{'spans':[{'spanId':'0000000000000001'}]}]}]}
+          false | /v1/traces | {'resourceSpans':[{'scopeSpans':[{'spans':[{'spanId':'0000000000000000'}]}]}]}
+          false | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000000'}]}]}]}
+          true | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}
+          true | /v1/metrics | {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'gauge':{'dataPoints':[{}]}}]}]}]}
+          """)
+  void equalBodiesAreOneBatchOnlyIfTheyIdentifyThemselves(
+      boolean isOneBatch, String path, String body) {
+    postJson(path, body);
+    sendRequest(
+            path,
+            TestEncodings.compressGzip(TestBatches.toJsonBytes(body)),
+            "Content-Encoding",
+            "GZIP")
+        .join();
+    assertThat(log.appends).hasSize(2);
+    assertThat(countDistinctBatches()).isEqualTo(isOneBatch ? 1 : 2);
+  }
+
+  @Test
+  void idempotencyKeyIsScopedToBodyDatasetEnvironmentAndEventHeaders() {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      postJson("/1/events/a", "{}", "Idempotency-Key", "k");
+      postJson("/1/events/a", "{}", "Idempotency-Key", "other");
+      postJson("/1/events/a", "{'b':1}", "Idempotency-Key", "k");
+      postJson("/1/events/b", "{}", "Idempotency-Key", "k");
+      postJson("/1/events/a", "{}", "Idempotency-Key", "k", "Authorization", "Bearer key2");
+      postJson("/1/events/a", "{}", "Idempotency-Key", "k", "X-Honeycomb-Event-Time", "5");
+    }
+    assertThat(log.appends).hasSize(12);
+    assertThat(countDistinctBatches()).isEqualTo(6);
+  }
+
+  @Test
+  void letterCaseOfTheDatasetDoesNotChangeTheBatch() {
+    for (String dataset : List.of("api", "Api")) {
+      postJson("/1/events/" + dataset, "{}", "Idempotency-Key", "k");
+      postJson("/1/batch/" + dataset, EVENT, "Idempotency-Key", "k");
+    }
+    assertThat(log.appends).hasSize(4);
+    assertThat(countDistinctBatches()).isEqualTo(2);
+  }
+
+  @Test
+  void finalRefusalsAndEmptyRequestsStoreNothing() {
+    assertThat(postJson("/1/batch/a", EVENT, "Authorization", "Bearer query1").statusCode())
+        .isEqualTo(401);
+    assertThat(postJson("/1/batch/a", EVENT, "Content-Encoding", "br").statusCode()).isEqualTo(415);
+    assertThat(postJson("/1/batch/a", EVENT, "Content-Encoding", "gzip").statusCode())
+        .isEqualTo(400);
+    assertThat(postJson("/1/batch/a", "[{'data':{}},7]").statusCode()).isEqualTo(400);
+    assertThat(postJson("/1/batch/a", EVENT + " ".repeat(9 << 20)).statusCode()).isEqualTo(413);
+    assertThat(postJson("/v1/traces", "{}", "Content-Type", "text/plain").statusCode())
+        .isEqualTo(415);
+    assertThat(postJson(Signal.TRACES.grpcPath(), "{}").statusCode()).isEqualTo(415);
+    assertThat(postJson("/v1/traces", "{}").body()).isEqualTo("{}");
+    assertThat(postJson("/1/batch/a", "[]").body()).isEqualTo("[]");
+    assertThat(log.appends).isEmpty();
+  }
+
+  @Test
+  void requestThatOverflowsTheSmallLaneIsStoredOnce() {
+    byte[] body = TestEncodings.compressGzip(TestBatches.toJsonBytes(EVENT + " ".repeat(7 << 20)));
+    assertThat(sendRequest("/1/batch/a", body, "Content-Encoding", "gzip").join().statusCode())
+        .isEqualTo(200);
+    assertThat(log.appends).hasSize(1);
+  }
+
+  @Test
+  void encodingTimeOfLargeRequestDoesNotCountTowardItsTimeout() {
+    try (EncoderPool encoders = new EncoderPool(1, 56 << 20, 8 << 20)) {
+      IngestEndpoint.Pipeline pipeline =
+          new IngestEndpoint.Pipeline(
+              new KeyAuthenticator(node),
+              new RequestMemoryPool(14 << 20),
+              encoders,
+              new AppendWindows(log),
+              8 << 20);
+      node.http()
+          .addStreamingRoute(
+              "POST",
+              "/slow/{dataset}",
+              new IngestEndpoint(new SlowProtocol(), pipeline, node.cluster().meters()));
+      byte[] body =
+          TestEncodings.compressGzip(TestBatches.toJsonBytes(EVENT + " ".repeat(7 << 20)));
+      // ScriptedLog asserts that the append's own timeout stays under 5 s.
+      assertThat(sendRequest("/slow/a", body, "Content-Encoding", "gzip").join().statusCode())
+          .isEqualTo(200);
+      assertThat(log.appends).hasSize(1);
+    }
+  }
+
+  @Test
+  void protobufRequestGetsAProtobufError() throws IOException {
+    HttpResponse<String> response =
+        sendRequest("/v1/logs", new byte[] {10, 99}, "Content-Type", "application/x-protobuf")
+            .join();
+    UnknownFieldSet status =
+        UnknownFieldSet.parseFrom(response.body().getBytes(StandardCharsets.ISO_8859_1));
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(status.getField(1).getVarintList()).containsExactly(3L);
+    assertThat(status.getField(2).getLengthDelimitedList().getFirst().toStringUtf8())
+        .contains("99 bytes is truncated");
+  }
+
+  /** Tempo 3020: a transient fault was answered with 500, which clients do not retry. */
+  @Test
+  void anyFailureOfTheLogIsRetryable() {
+    for (RuntimeException failure :
+        List.of(
+            new UnavailableException("timeout"),
+            new InvalidInputException("bug"),
+            new IllegalStateException("bug"))) {
+      log.outcome = _ -> CompletableFuture.failedFuture(failure);
+      HttpResponse<String> response = postJson("/1/batch/a", EVENT);
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow())
+          .isBetween(2L, 4L);
+    }
+    byte[] oneEmptySpan = HexFormat.of().parseHex("00000000060a0412021200");
+    assertThat(
+            sendRequest(Signal.TRACES.grpcPath(), oneEmptySpan, "Content-Type", "application/grpc")
+                .join()
+                .headers()
+                .map())
+        .containsEntry("grpc-status", List.of("14"))
+        .containsKey("grpc-status-details-bin");
+  }
+
+  @Test
+  void environmentWithABacklogIsRefusedWhileAnotherIsServed() {
+    CompletableFuture<Position> stalled = new CompletableFuture<>();
+    log.outcome =
+        batch ->
+            batch.environmentId() == 1
+                ? stalled
+                : CompletableFuture.completedFuture(new Position(1, 1));
+    byte[] incompressible = new byte[400_000];
+    new Random(1).nextBytes(incompressible);
+    byte[] body = Json.toBytes(Map.of("payload", incompressible));
+    List<CompletableFuture<HttpResponse<String>>> responses =
+        Stream.generate(() -> sendRequest("/1/events/a", body)).limit(60).toList();
+    Conditions.waitUntil(
+        "half of the requests are refused",
+        TIMEOUT,
+        () -> responses.stream().filter(CompletableFuture::isDone).count() >= 30);
+
+    assertThat(readHeldBytes()).isLessThan(8 << 20);
+    assertThat(sendRequest("/1/events/a", body, "Authorization", "Bearer key2").join().statusCode())
+        .isEqualTo(200);
+    stalled.complete(new Position(1, 2));
+    List<HttpResponse<String>> answered = Futures.collectAll(responses).join();
+    assertThat(answered)
+        .extracting(HttpResponse::statusCode)
+        .containsOnly(200, 429)
+        .filteredOn(status -> status == 200)
+        .hasSize(log.appends.size() - 1);
+  }
+
+  @Test
+  void disconnectInMidBodyStoresNothing() throws IOException {
+    URI url = URI.create(node.self().url());
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              String.join(
+                      "\r\n",
+                      "POST /1/events/a HTTP/1.1",
+                      "X-Honeycomb-Team: key1",
+                      "Content-Length: 9",
+                      "",
+                      "{}")
+                  .getBytes(UTF_8));
+      Conditions.waitUntil("the request is admitted", TIMEOUT, () -> readHeldBytes() > 0);
+    }
+    Conditions.waitUntil("the request is dropped", TIMEOUT, () -> readHeldBytes() == 0);
+    assertThat(log.appends).isEmpty();
+  }
+
+  @Test
+  void describesAKey() throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.self().url() + "/1/auth"))
+            .header("X-Honeycomb-Team", "key2")
+            .build();
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("\"name\":\"environment2\"");
+  }
+
+  private long countDistinctBatches() {
+    return log.appends.stream()
+        .map(append -> List.of(append.partition(), append.batch().id()))
+        .distinct()
+        .count();
+  }
+
+  private double readHeldBytes() {
+    return node.cluster().meters().get("baton.ingest.held.bytes").gauge().value();
+  }
+
+  private HttpResponse<String> postJson(String path, String body, String... headers) {
+    return sendRequest(path, TestBatches.toJsonBytes(body), headers).join();
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendRequest(
+      String path, byte[] body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(node.self().url() + path))
+            .timeout(TIMEOUT)
+            .headers(
+                "Authorization", "Bearer key1", "Content-Type", "Application/JSON; charset=utf-8")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    for (int i = 0; i < headers.length; i += 2) {
+      request.setHeader(headers[i], headers[i + 1]);
+    }
+    return client.sendAsync(
+        request.build(), HttpResponse.BodyHandlers.ofString(StandardCharsets.ISO_8859_1));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.baton.jobs.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.jobs.state.FragmentAssembler;
+import dev.baton.jobs.state.JobCodec;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
+import dev.baton.jobs.state.Watermark;
+import dev.baton.log.LoggedBatch;
+import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
+import dev.baton.metadata.registry.PartitionProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds this node's copy of the {@link JobState} from the reads of the system partition. Not
+ * thread-safe.
+ */
+final class StateFollower {
+  private static final int MAX_HORIZON_COUNT = 8_192;
+
+  /**
+   * The records before the first snapshot, which describes a prefix that ends somewhere among them.
+   */
+  private final List<LoggedBatch> bufferedBatches = new ArrayList<>();
+
+  private final NavigableMap<Long, Watermark> horizonsByReadTimeMs = new TreeMap<>();
+  private final NavigableMap<Position, CompletableFuture<Void>> awaitedPositions = new TreeMap<>();
+  private final long startSequence;
+  private FragmentAssembler assembler = new FragmentAssembler();
+  private @Nullable JobState state;
+  private PartitionProgress progress;
+  private long freshAsOfMs = ReadResult.NEVER_FRESH;
+  private long jobClockOffsetMs = ReadResult.NEVER_FRESH;
+
+  /** {@code start} is empty, or a snapshot of it is later in the log. */
+  StateFollower(PartitionProgress start) {
+    progress = start;
+    startSequence = start.checkpoint().sequence();
+    state = startSequence == 0 ? new JobState(JobState.Snapshot.EMPTY) : null;
+  }
+
+  /** Returns whether {@link #state()} exists and has reached the end of the log at some time. */
+  boolean isRecovered() {
+    return freshAsOfMs != ReadResult.NEVER_FRESH;
+  }
+
+  /** Returns whether some fragments of a record have been read. A snapshot would lack them. */
+  boolean hasPartialRecord() {
+    return assembler.hasPartialRecord();
+  }
+
+  JobState state() {
+    return requireNonNull(state);
+  }
+
+  PartitionProgress progress() {
+    return progress;
+  }
+
+  long freshAsOfMs() {
+    return freshAsOfMs;
+  }
+
+  /** Returns a lower bound of the job time at the monotonic time {@code nowMs}. */
+  long extrapolateTimeMs(long nowMs) {
+    return nowMs + jobClockOffsetMs;
+  }
+
+  /**
+   * Returns the latest horizon that this node had read before the monotonic time {@code timeMs}.
+   */
+  Watermark findHorizonBefore(long timeMs) {
+    Map.Entry<Long, Watermark> entry = horizonsByReadTimeMs.lowerEntry(timeMs);
+    return entry == null ? Watermark.START : entry.getValue();
+  }
+
+  /** Completes once the record at {@code position} has been read. */
+  CompletableFuture<Void> awaitPosition(Position position) {
+    return position.compareTo(progress.checkpoint().position()) < 0
+        ? CompletableFuture.completedFuture(null)
+        : awaitedPositions.computeIfAbsent(position, _ -> new CompletableFuture<>());
+  }
+
+  void applyRead(ReadResult result, long nowMs) {
+    for (LoggedBatch batch : result.batches()) {
+      if (state == null) {
+        recoverFrom(batch);
+      } else {
+        applyBatch(batch);
+      }
+    }
+    progress = progress.advanceTo(result.checkpoint(), result.boundaries());
+    if (state != null) {
+      freshAsOfMs = result.freshAsOfMs();
+      jobClockOffsetMs = Math.max(jobClockOffsetMs, state.getHorizon().timeMs() - nowMs);
+      // A horizon's time bounds the times of later events, so no
+      // rule applies before the first tick.
+      if (state.getHorizon().timeMs() > 0) {
+        horizonsByReadTimeMs.put(nowMs, state.getHorizon());
+      }
+      if (horizonsByReadTimeMs.size() > MAX_HORIZON_COUNT) {
+        horizonsByReadTimeMs.pollFirstEntry();
+      }
+    }
+    while (awaitedPositions.lowerKey(result.checkpoint().position()) != null) {
+      awaitedPositions.sequencedValues().removeFirst().complete(null);
+    }
+  }
+
+  private void recoverFrom(LoggedBatch batch) {
+    JobRecord record = JobCodec.decodeRecord(batch.batch().payload(), batch.position());
+    if (!isSnapshotData(record)) {
+      bufferedBatches.add(batch);
+    } else if (assembler.addRecord(record, 0).orElse(null) instanceof JobRecord.Snapshot snapshot
+        && snapshot.recordCount() >= startSequence) {
+      assembler = new FragmentAssembler();
+      state = new JobState(JobCodec.decodeSnapshot(snapshot.state()));
+      bufferedBatches.stream()
+          .filter(buffered -> buffered.firstSequence() >= snapshot.recordCount())
+          .forEach(this::applyBatch);
+      bufferedBatches.clear();
+    }
+  }
+
+  private void applyBatch(LoggedBatch batch) {
+    JobRecord record = JobCodec.decodeRecord(batch.batch().payload(), batch.position());
+    if (!isSnapshotData(record)) {
+      assembler
+          .addRecord(record, state().getHorizon().timeMs())
+          .ifPresent(complete -> state().applyRecord(complete, batch.appendTimeMs()));
+    }
+  }
+
+  private static boolean isSnapshotData(JobRecord record) {
+    return record instanceof JobRecord.Snapshot
+        || (record instanceof JobRecord.Fragment fragment && fragment.ofSnapshot());
+  }
+}

@@ -1,0 +1,133 @@
+package dev.baton.jobs.rule;
+
+import dev.baton.block.Block;
+import dev.baton.block.StringDictionary;
+import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.Filter;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.RowFilter;
+import dev.baton.scan.RowSelection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The measurements of one environment, compiled for blocks. A block meets only the measurements of
+ * its datasets, and a condition that several of them share is evaluated once. Immutable and
+ * thread-safe.
+ */
+public final class MeasurementPlan {
+  private static final String ALL = DatasetFilter.ALL_DATASETS;
+
+  private record Step(
+      int index,
+      long number,
+      Measurement measurement,
+      int[] conditionIndexes,
+      int @Nullable [] goodConditionIndexes) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<String, List<Step>> stepsByDataset = new HashMap<>();
+  private final List<RowFilter> conditions;
+
+  /** Compiles {@code measurements}, each under the rule-set version that introduced it. */
+  public MeasurementPlan(SortedMap<Long, Measurement> measurements) {
+    Map<Measurement.Selection, Integer> conditionIndexes = new LinkedHashMap<>();
+    measurements.forEach((number, measurement) -> {
+      List<Filter> goodFilters = measurement.goodFilters();
+      Step step =
+          new Step(
+              steps.size(),
+              number,
+              measurement,
+              indexConditions(measurement.selection(), conditionIndexes),
+              goodFilters == null
+                  ? null
+                  : indexConditions(
+                      new Measurement.Selection(ALL, goodFilters, FilterCombination.AND),
+                      conditionIndexes));
+      steps.add(step);
+      stepsByDataset
+          .computeIfAbsent(
+              DatasetFilter.foldName(measurement.selection().dataset()), _ -> new ArrayList<>())
+          .add(step);
+    });
+    conditions =
+        conditionIndexes.keySet().stream()
+            .map(condition ->
+                RowFilter.compile(
+                    DatasetFilter.of(condition.dataset()),
+                    condition.filters(),
+                    condition.combination()))
+            .toList();
+  }
+
+  public long getMeasurementNumber(int index) {
+    return steps.get(index).number();
+  }
+
+  public int measurementCount() {
+    return steps.size();
+  }
+
+  /**
+   * Adds the events of {@code block} to the tallies of the measurements that {@code ruleSetVersion}
+   * has.
+   *
+   * @param rows scratch space
+   * @param tallies by index of measurement; null until one matches an event
+   */
+  public void measureBlock(
+      Block block, long ruleSetVersion, RowSelection rows, PartialAggregate[] tallies) {
+    BlockScan scan = new BlockScan(block, rows, conditions);
+    for (String dataset : listDatasetKeys(block)) {
+      for (Step step : stepsByDataset.getOrDefault(dataset, List.of())) {
+        if (step.number() <= ruleSetVersion && scan.selectRows(step.conditionIndexes())) {
+          if (tallies[step.index()] == null) {
+            tallies[step.index()] = new PartialAggregate(step.measurement());
+          }
+          tallies[step.index()].addEvents(scan);
+          if (step.goodConditionIndexes() != null && scan.retainRows(step.goodConditionIndexes())) {
+            tallies[step.index()].addGoodEvents(scan);
+          }
+        }
+      }
+    }
+  }
+
+  private static Set<String> listDatasetKeys(Block block) {
+    Set<String> keys = new HashSet<>();
+    keys.add(ALL);
+    StringDictionary names = block.datasetColumn().readDictionary();
+    for (int code = 0; code < names.size(); code++) {
+      keys.add(DatasetFilter.foldName(names.getString(code)));
+    }
+    return keys;
+  }
+
+  /**
+   * Splits {@code selection} into conditions that must all hold, and gives each new one the next
+   * index.
+   */
+  private static int[] indexConditions(
+      Measurement.Selection selection, Map<Measurement.Selection, Integer> indexes) {
+    Stream<List<Filter>> alternatives =
+        selection.combination() == FilterCombination.OR
+            ? Stream.of(selection.filters())
+            : selection.filters().stream().map(List::of);
+    return Stream.concat(
+            Stream.of(
+                new Measurement.Selection(selection.dataset(), List.of(), FilterCombination.AND)),
+            alternatives.map(
+                filters -> new Measurement.Selection(ALL, filters, FilterCombination.OR)))
+        .mapToInt(condition -> indexes.computeIfAbsent(condition, _ -> indexes.size()))
+        .toArray();
+  }
+}

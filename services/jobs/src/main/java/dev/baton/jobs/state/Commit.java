@@ -1,0 +1,20 @@
+package dev.baton.jobs.state;
+
+import dev.baton.metadata.registry.PartitionProgress;
+
+/**
+ * A worker's results for the events between the commit {@code previousId} and {@code end}. It
+ * counts only if that commit is the partition's last counted one.
+ *
+ * @param id random
+ * @param end its checkpoint, and the epoch ends that it crossed
+ * @param horizon what {@code end} covers. The next commit is computed with this rule-set version.
+ * @param deltas see {@link Deltas}
+ */
+public record Commit(
+    int partition,
+    long id,
+    long previousId,
+    PartitionProgress end,
+    Watermark horizon,
+    byte[] deltas) {}

@@ -1,0 +1,46 @@
+package dev.baton.jobs.state;
+
+import dev.baton.jobs.rule.PartialAggregate;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The encoding of a commit's results: a sequence of measurement number, second and tally. */
+public final class Deltas {
+  /** The result of one measurement for the events that were appended in one second. */
+  public record Delta(long measurementNumber, long second, PartialAggregate tally) {}
+
+  private Deltas() {}
+
+  public static byte[] encodeDeltas(List<Delta> deltas) {
+    return Varints.writeBytes(output -> {
+      for (Delta delta : deltas) {
+        output.writeInt64NoTag(delta.measurementNumber());
+        output.writeInt64NoTag(delta.second());
+        delta.tally().writeTo(output);
+      }
+    });
+  }
+
+  /**
+   * Passes each delta to {@code action}, except those whose measurement is no longer in {@code
+   * rulesByNumber}.
+   */
+  static void decodeDeltas(
+      byte[] bytes, Map<Long, RuleState> rulesByNumber, BiConsumer<RuleState, Delta> action) {
+    Varints.readEntries(
+        bytes,
+        input -> {
+          long measurementNumber = input.readInt64();
+          long second = input.readInt64();
+          RuleState rule = rulesByNumber.get(measurementNumber);
+          if (rule == null) {
+            PartialAggregate.skipTally(input);
+          } else {
+            PartialAggregate tally = new PartialAggregate(rule.measurement());
+            tally.mergeFrom(input);
+            action.accept(rule, new Delta(measurementNumber, second, tally));
+          }
+        });
+  }
+}

@@ -1,0 +1,198 @@
+package dev.baton.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.block.Block;
+import dev.baton.jobs.TestEvents;
+import dev.baton.jobs.rule.AlertPolicy;
+import dev.baton.jobs.rule.Measurement;
+import dev.baton.jobs.rule.MeasurementPlan;
+import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.log.Batch;
+import dev.baton.scan.Calculation;
+import dev.baton.scan.CalculationOperator;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.FilterOperator;
+import dev.baton.scan.RowSelection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds on one environment's job state. */
+class StateLimitsTest {
+  private static final Measurement MEDIAN =
+      new Measurement(
+          new Measurement.Selection("api", List.of(), FilterCombination.AND),
+          null,
+          new Calculation(CalculationOperator.P50, "duration_ms"));
+  private static final Incident.Source SOURCE =
+      new Incident.Source("prod", "api", "rule", "name", 0);
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000_000_000})
+  void extremeMagnitudesNeitherGrowSketchNorChangePercentile(int sampleRate) {
+    PartialAggregate sum = new PartialAggregate(MEDIAN);
+    for (int round = 0; round < 5; round++) {
+      PartialAggregate tally =
+          measureValues(
+              DoubleStream.concat(generateAllMagnitudes(), DoubleStream.of(700, 800, 900)),
+              sampleRate);
+      sum.merge(tally);
+      for (PartialAggregate checked : List.of(tally, sum)) {
+        assertThat(Varints.writeBytes(checked::writeTo).length)
+            .isLessThan(MEDIAN.estimateSketchBytes());
+        assertThat(computeMedian(checked)).isBetween(792.0, 808.0);
+      }
+    }
+  }
+
+  @Test
+  void largeWeightsDoNotGrowSketch() {
+    PartialAggregate tally =
+        measureValues(
+            random.doubles(100_000, -40, 60).map(exponent -> Math.pow(2, exponent)), 1_000_000_000);
+    assertThat(Varints.writeBytes(tally::writeTo).length).isLessThan(MEDIAN.estimateSketchBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-900, 0, 900})
+  void seventyExponentsOfAnyMagnitudeStayAccurate(int minExponent) {
+    double[] values =
+        random
+            .doubles(50_001, minExponent, minExponent + 70)
+            .map(exponent -> Math.pow(2, exponent))
+            .sorted()
+            .toArray();
+    assertThat(computeMedian(measureValues(Arrays.stream(values), 10_000)) / values[25_000])
+        .isBetween(0.99, 1.01);
+  }
+
+  @Test
+  void delayedAlertSkipsEvaluationsWhoseBucketsExceedTheLimit() {
+    PartialAggregate tally = measureValues(generateAllMagnitudes(), 1);
+    List<Long> eventCounts = new ArrayList<>();
+    AlertPolicy policy =
+        new AlertPolicy(
+            "",
+            20,
+            1,
+            List.of(),
+            (window, _, _) -> {
+              eventCounts.add(window.eventCount());
+              return Optional.empty();
+            });
+    AlertState alert =
+        new AlertState(SOURCE, policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
+    AlertState.Snapshot snapshot = alert.toSnapshot();
+    for (int second = 0; second < 100; second++) {
+      alert.addTally(second, tally, second);
+      AlertState restored = new AlertState(SOURCE, policy, MEDIAN, new Outbox(), snapshot);
+      restored.addTally(second, tally, second);
+      snapshot = restored.toSnapshot();
+    }
+    assertThat(alert.toSnapshot().window().length)
+        .isEqualTo(snapshot.window().length)
+        .isLessThan(420 << 10);
+    assertThat(alert.toSnapshot().evaluatedSecond()).isEqualTo(snapshot.evaluatedSecond());
+    alert.evaluateAlert(0, 100, 100, () -> tally);
+    assertThat(eventCounts).hasSizeGreaterThan(3).containsOnly(20 * tally.eventCount());
+  }
+
+  @Test
+  void fullOutboxDropsOldestNotificationsOfItsEnvironmentOnly() {
+    Outbox outbox = new Outbox();
+    List<Notification> other = createNotifications("other", 0);
+    outbox.addNotifications(other);
+    for (int second = 0; second < 2_000; second++) {
+      outbox.addNotifications(createNotifications("prod", second));
+    }
+    Outbox restored = new Outbox();
+    restored.addNotifications(outbox.listAll());
+    for (int second = 2_000; second <= 2_100; second++) {
+      outbox.addNotifications(createNotifications("prod", second));
+      restored.addNotifications(createNotifications("prod", second));
+    }
+    List<Long> seconds = outbox.listAll().stream().map(Notification::second).toList();
+    assertThat(seconds).hasSizeBetween(500, 560).startsWith(0L).endsWith(2_100L).isSorted();
+    assertThat(restored.listAll().stream().map(Notification::second))
+        .containsExactlyElementsOf(seconds);
+
+    outbox.listAll().forEach(sent -> outbox.removeNotification(sent.channel(), sent.id()));
+    outbox.addNotifications(createNotifications("prod", 3_000));
+    assertThat(outbox.listDeliverable()).hasSize(1).isEqualTo(outbox.listAll());
+  }
+
+  private static List<Notification> createNotifications(String environment, int second) {
+    Incident incident =
+        new Incident(
+            new Incident.Source(
+                environment, "api", environment + (second % 100), "n".repeat(30_000), 0),
+            "",
+            1,
+            second,
+            List.of(new Recipient(Recipient.Protocol.WEBHOOK, "http://recipient.test")));
+    return Notification.createAll(incident, Notification.Status.FIRING, second);
+  }
+
+  private static DoubleStream generateAllMagnitudes() {
+    return IntStream.rangeClosed(Double.MIN_EXPONENT, Double.MAX_EXPONENT)
+        .filter(exponent -> exponent != 9)
+        .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+        // Equally many values lie below 700 and above 900.
+        .flatMap(value ->
+            value < 700
+                ? DoubleStream.of(value, -value, 1e6, 1e6)
+                : DoubleStream.of(value, -value));
+  }
+
+  private PartialAggregate measureValues(DoubleStream values, int sampleRate) {
+    Batch batch =
+        TestEvents.createBatch(
+            random,
+            1,
+            values
+                .mapToObj(value -> new TestEvents.Request("api", 200, value, sampleRate))
+                .toList());
+    PartialAggregate[] tallies = new PartialAggregate[1];
+    new MeasurementPlan(new TreeMap<>(Map.of(1L, MEDIAN)))
+        .measureBlock(Block.open(batch.payload()), 1, new RowSelection(), tallies);
+    return tallies[0];
+  }
+
+  private static double computeMedian(PartialAggregate tally) {
+    TriggerSpec trigger =
+        new TriggerSpec(
+            "name",
+            null,
+            new TriggerSpec.Query(
+                List.of(requireNonNull(MEDIAN.calculation())),
+                List.of(),
+                FilterCombination.AND,
+                20),
+            new TriggerSpec.Threshold(FilterOperator.parse("!="), -1),
+            1,
+            List.of(),
+            false);
+    return trigger
+        .listAlerts()
+        .getFirst()
+        .condition()
+        .findViolation(tally, tally, false)
+        .orElseThrow()
+        .doubleValue();
+  }
+}

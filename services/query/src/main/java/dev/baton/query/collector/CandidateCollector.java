@@ -1,0 +1,107 @@
+package dev.baton.query.collector;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.block.Block;
+import dev.baton.query.grouping.GroupCounter;
+import dev.baton.query.grouping.GroupHasher;
+import dev.baton.query.grouping.GroupTable;
+import dev.baton.query.grouping.RankBound;
+import dev.baton.query.grouping.ResultWriter;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.spec.Coverage;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.RowSelection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The second of two passes over many groups: aggregates the candidate groups, over exactly the
+ * prefixes that the first pass counted.
+ */
+final class CandidateCollector implements Collector {
+  private static final int PREFIX_BITS = 16;
+
+  private final ScopeFilter scope;
+  private final ShardOperation.CandidateAggregation candidates;
+  private final Map<Integer, Long> endSequences;
+  private final GroupHasher hasher;
+  private final GroupTable table;
+
+  /**
+   * Whether some candidate's hash starts with these bits, which rejects most rows without a search.
+   */
+  private final boolean[] hashPrefixes = new boolean[1 << PREFIX_BITS];
+
+  CandidateCollector(ScopeFilter scope, ShardOperation.CandidateAggregation candidates) {
+    this.scope = scope;
+    this.candidates = candidates;
+    this.endSequences =
+        candidates.coverage().stream()
+            .collect(Collectors.toMap(Coverage::partition, Coverage::sequence));
+    this.hasher = new GroupHasher(candidates.aggregation().grouping().breakdowns());
+    this.table = new GroupTable(candidates.aggregation().grouping());
+    for (long hash : candidates.groupHashes()) {
+      hashPrefixes[getPrefix(hash)] = true;
+    }
+  }
+
+  @Override
+  public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
+    long endSequence = requireNonNull(endSequences.get(partition));
+    int endRow =
+        stored.endSequence() <= endSequence
+            ? Integer.MAX_VALUE
+            : stored.readAddresses().findFirstRow(endSequence);
+    Block block = stored.openBlock();
+    scope.selectRows(block, rows);
+    long[] hashes = hasher.hashRows(block, rows);
+    byte[] matches = rows.clearMatches();
+    for (int position = 0; position < hashes.length; position++) {
+      if (isCandidate(hashes[position]) && rows.getRow(position) < endRow) {
+        matches[position] = 1;
+      }
+    }
+    rows.retainMatches(matches, false);
+    table.addRows(block, rows);
+    return true;
+  }
+
+  @Override
+  public byte[] encodePartial() {
+    return table.toBytes();
+  }
+
+  @Override
+  public void mergePartial(byte[] partial) {
+    table.mergeBytes(partial);
+  }
+
+  @Override
+  public PassResult finishPass(List<Coverage> coverage) {
+    ShardOperation.Aggregation query = candidates.aggregation();
+    if (!new RankBound(query.grouping(), query.ranking())
+        .isAnswerProven(table, query.ranking(), candidates.excludedWeight())) {
+      return new PassResult.NextPass(
+          new ShardOperation.Aggregation(query.scope(), query.grouping(), query.ranking(), true));
+    }
+    return new PassResult.Answer(
+        candidates.coverage(), new ResultWriter(table, query.ranking())::writeResults);
+  }
+
+  @Override
+  public long estimateBytes() {
+    return table.estimateBytes();
+  }
+
+  private boolean isCandidate(long hash) {
+    return hashPrefixes[getPrefix(hash)]
+        && Arrays.binarySearch(candidates.groupHashes(), GroupCounter.truncateHash(hash)) >= 0;
+  }
+
+  private static int getPrefix(long hash) {
+    return (int) (hash >>> (Long.SIZE - PREFIX_BITS));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.baton.query.collector;
+
+import dev.baton.query.spec.Coverage;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.RowSelection;
+import java.util.List;
+
+/**
+ * Computes one operation. On a shard's node it takes blocks and yields a partial result; on the
+ * coordinator it takes partial results and yields the pass's result. Used by one thread at a time.
+ */
+public interface Collector {
+  /**
+   * Adds the block's matching events, using {@code rows} as scratch space. Returns false if no
+   * later block is needed.
+   */
+  boolean addBlock(int partition, StoredBlock stored, RowSelection rows);
+
+  /**
+   * Does a bounded part of the work that was deferred until after the last block or partial result,
+   * and returns whether more remains.
+   */
+  default boolean runDeferredStep() {
+    return false;
+  }
+
+  byte[] encodePartial();
+
+  void mergePartial(byte[] partial);
+
+  /** Returns the result of the merged partial results, which together have {@code coverage}. */
+  PassResult finishPass(List<Coverage> coverage);
+
+  long estimateBytes();
+}

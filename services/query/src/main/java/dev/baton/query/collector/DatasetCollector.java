@@ -1,0 +1,100 @@
+package dev.baton.query.collector;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.baton.block.Block;
+import dev.baton.block.StringDictionary;
+import dev.baton.common.Json;
+import dev.baton.query.spec.Coverage;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The datasets of an environment. Of a name's spellings it reports the one that sorts last, which
+ * prefers lower case.
+ */
+final class DatasetCollector implements Collector {
+  private record Summary(String name, long eventCount, long lastTimeNs) {
+    Summary merge(Summary other) {
+      return new Summary(
+          name.compareTo(other.name) > 0 ? name : other.name,
+          eventCount + other.eventCount,
+          Math.max(lastTimeNs, other.lastTimeNs));
+    }
+  }
+
+  private static final int ENTRY_BYTES = 256;
+
+  private final Map<String, Summary> datasets = new TreeMap<>();
+  private final ScopeFilter scope;
+
+  DatasetCollector(ScopeFilter scope) {
+    this.scope = scope;
+  }
+
+  @Override
+  public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
+    Block block = stored.openBlock();
+    scope.selectRows(block, rows);
+    StringDictionary names = block.datasetColumn().readDictionary();
+    int[] codes = block.datasetColumn().readCodes();
+    long[] timesNs = rows.readValues(block.timeColumn()).longs();
+    long[] counts = new long[names.size()];
+    long[] lastTimesNs = new long[names.size()];
+    Arrays.fill(lastTimesNs, Long.MIN_VALUE);
+    for (int position = 0; position < rows.size(); position++) {
+      int code = codes[rows.getRow(position)];
+      counts[code]++;
+      lastTimesNs[code] = Math.max(lastTimesNs[code], timesNs[position]);
+    }
+    for (int code = 0; code < counts.length; code++) {
+      if (counts[code] > 0) {
+        addSummary(new Summary(names.getString(code), counts[code], lastTimesNs[code]));
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public byte[] encodePartial() {
+    return Json.toBytes(datasets.values());
+  }
+
+  @Override
+  public void mergePartial(byte[] partial) {
+    Arrays.stream(Json.parse(partial, Summary[].class)).forEach(this::addSummary);
+  }
+
+  @Override
+  public PassResult finishPass(List<Coverage> coverage) {
+    return new PassResult.Answer(coverage, this::writeAnswer);
+  }
+
+  private void writeAnswer(JsonGenerator json) throws IOException {
+    record Dataset(String name, long eventCount, String lastEventTime) {}
+    json.writeObjectField(
+        "datasets",
+        datasets.values().stream()
+            .map(summary ->
+                new Dataset(
+                    summary.name(),
+                    summary.eventCount(),
+                    Instant.EPOCH.plusNanos(summary.lastTimeNs()).toString()))
+            .toList());
+  }
+
+  @Override
+  public long estimateBytes() {
+    return (long) ENTRY_BYTES * datasets.size();
+  }
+
+  private void addSummary(Summary summary) {
+    datasets.merge(DatasetFilter.foldName(summary.name()), summary, Summary::merge);
+  }
+}

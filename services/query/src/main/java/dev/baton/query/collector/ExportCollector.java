@@ -1,0 +1,72 @@
+package dev.baton.query.collector;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.baton.common.Json;
+import dev.baton.query.protocol.Frames;
+import dev.baton.query.spec.Coverage;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One page of a partition's events, in sequence order. */
+final class ExportCollector implements Collector {
+  /** A page ends with the event that reaches this size. */
+  private static final long MAX_PAGE_BYTES =
+      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 128);
+
+  private final int limit;
+  private final List<byte[]> events = new ArrayList<>();
+  private long nextSequence;
+  private long byteCount;
+
+  ExportCollector(long fromSequence, int limit) {
+    this.nextSequence = fromSequence;
+    this.limit = limit;
+  }
+
+  @Override
+  public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
+    EventRenderer renderer = new EventRenderer(partition, stored);
+    int rowCount = stored.header().rowCount();
+    for (int row = renderer.addresses().findFirstRow(nextSequence); row < rowCount; row++) {
+      events.add(renderer.renderEvent(row));
+      byteCount += events.getLast().length;
+      nextSequence = renderer.addresses().getSequence(row) + 1;
+      if (events.size() == limit || byteCount >= MAX_PAGE_BYTES) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public byte[] encodePartial() {
+    return Frames.joinFrames(
+        Stream.concat(events.stream(), Stream.of(Json.toBytes(nextSequence))).toList());
+  }
+
+  @Override
+  public void mergePartial(byte[] partial) {
+    events.addAll(Frames.splitFrames(partial));
+    nextSequence = Json.parse(events.removeLast(), Long.class);
+    byteCount += partial.length;
+  }
+
+  @Override
+  public PassResult finishPass(List<Coverage> coverage) {
+    return new PassResult.Answer(coverage, this::writeAnswer);
+  }
+
+  private void writeAnswer(JsonGenerator json) throws IOException {
+    EventRenderer.writeEvents(json, events);
+    json.writeNumberField("next_sequence", nextSequence);
+  }
+
+  @Override
+  public long estimateBytes() {
+    return byteCount;
+  }
+}

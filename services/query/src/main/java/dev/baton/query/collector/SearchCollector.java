@@ -1,0 +1,148 @@
+package dev.baton.query.collector;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.baton.block.Block;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.query.protocol.Frames;
+import dev.baton.query.spec.Coverage;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The newest matching events. It keeps one more than the limit, to tell whether the answer is
+ * truncated, and renders only those that it kept.
+ */
+final class SearchCollector implements Collector {
+  private static final int CANDIDATE_BYTES = 48;
+  private static final long MAX_EVENT_BYTES = 32 << 20;
+
+  private record Candidate(long timeNs, int partition, StoredBlock stored, int row) {}
+
+  private record SortKey(long timeNs, int partition, long sequence) {}
+
+  private static final Comparator<Candidate> BLOCK_ORDER =
+      Comparator.comparingInt(Candidate::partition)
+          .thenComparingLong(candidate -> candidate.stored().endSequence());
+
+  private final ScopeFilter scope;
+  private final int limit;
+  private final boolean isOldestFirst;
+  private final PriorityQueue<Candidate> candidates =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Candidate::timeNs)
+              .thenComparing(BLOCK_ORDER)
+              .thenComparingInt(Candidate::row));
+  private final NavigableMap<SortKey, byte[]> events =
+      new TreeMap<>(
+          Comparator.comparingLong(SortKey::timeNs)
+              .thenComparingInt(SortKey::partition)
+              .thenComparingLong(SortKey::sequence));
+  private long byteCount;
+
+  SearchCollector(ScopeFilter scope, int limit, boolean isOldestFirst) {
+    this.scope = scope;
+    this.limit = limit;
+    this.isOldestFirst = isOldestFirst;
+  }
+
+  @Override
+  public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
+    if (isTooOld(stored.header().maxTimeNs())) {
+      return false;
+    }
+    Block block = stored.openBlock();
+    scope.selectRows(block, rows);
+    long[] timesNs = rows.readValues(block.timeColumn()).longs();
+    for (int position = rows.size() - 1; position >= 0; position--) {
+      if (!isTooOld(timesNs[position])) {
+        candidates.add(new Candidate(timesNs[position], partition, stored, rows.getRow(position)));
+        if (candidates.size() > limit + 1) {
+          candidates.remove();
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Renders the candidates of one block. */
+  @Override
+  public boolean runDeferredStep() {
+    Candidate first = candidates.peek();
+    return first != null
+        && CorruptShardException.readPartition(first.partition(), () -> renderBlockOf(first));
+  }
+
+  private boolean renderBlockOf(Candidate first) {
+    Predicate<Candidate> isInBlock = candidate -> BLOCK_ORDER.compare(candidate, first) == 0;
+    EventRenderer renderer = new EventRenderer(first.partition(), first.stored());
+    for (Candidate candidate : candidates.stream().filter(isInBlock).toList()) {
+      addEvent(
+          new SortKey(
+              candidate.timeNs(),
+              candidate.partition(),
+              renderer.addresses().getSequence(candidate.row())),
+          renderer.renderEvent(candidate.row()));
+    }
+    return candidates.removeIf(isInBlock);
+  }
+
+  @Override
+  public byte[] encodePartial() {
+    return Frames.joinFrames(
+        events.entrySet().stream()
+            .flatMap(event -> Stream.of(Json.toBytes(event.getKey()), event.getValue()))
+            .toList());
+  }
+
+  @Override
+  public void mergePartial(byte[] partial) {
+    Iterator<byte[]> frames = Frames.splitFrames(partial).iterator();
+    while (frames.hasNext()) {
+      addEvent(Json.parse(frames.next(), SortKey.class), frames.next());
+    }
+  }
+
+  @Override
+  public PassResult finishPass(List<Coverage> coverage) {
+    return new PassResult.Answer(coverage, this::writeAnswer);
+  }
+
+  private void writeAnswer(JsonGenerator json) throws IOException {
+    List<byte[]> newestFirst = events.descendingMap().values().stream().limit(limit).toList();
+    EventRenderer.writeEvents(json, isOldestFirst ? newestFirst.reversed() : newestFirst);
+    json.writeBooleanField("truncated", events.size() > limit);
+  }
+
+  @Override
+  public long estimateBytes() {
+    return byteCount + (long) CANDIDATE_BYTES * candidates.size();
+  }
+
+  private boolean isTooOld(long timeNs) {
+    return candidates.size() > limit && timeNs < candidates.element().timeNs();
+  }
+
+  private void addEvent(SortKey key, byte[] event) {
+    events.put(key, event);
+    byteCount += event.length;
+    if (events.size() > limit + 1) {
+      byteCount -= events.pollFirstEntry().getValue().length;
+    }
+    // Rows share dictionary entries, so one block's rendered events can exceed any heap.
+    if (byteCount > MAX_EVENT_BYTES) {
+      throw new InvalidInputException(
+          "the matching events exceed %d MiB; search with a lower limit"
+              .formatted(MAX_EVENT_BYTES >> 20));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.baton.query.coordination;
+
+import dev.baton.common.EventLoop;
+import dev.baton.node.ClusterAccess;
+import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.protocol.ShardReply;
+import dev.baton.query.protocol.ShardRequest;
+import dev.baton.query.spec.Consistency;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Runs operations on one replica of each partition. Thread-safe and non-blocking. */
+public final class Coordinator {
+  /** An operation and the shards that it reads. */
+  public record Query(
+      int environmentId,
+      List<Integer> partitions,
+      Consistency consistency,
+      ShardOperation operation) {}
+
+  /** The coordinator's own node, which it calls without the network. */
+  public record LocalNode(
+      String name, Function<ShardRequest, CompletableFuture<ShardReply>> executor) {}
+
+  private final EventLoop loop;
+  private final ReplicaDirectory directory;
+  private final Counter hedgeCounter;
+
+  /**
+   * Bounds the hedges to responsive nodes, which would otherwise double the load of an overloaded
+   * cluster.
+   */
+  private final Semaphore slowHedgePermits = new Semaphore(1);
+
+  /** Blocks until the placements have loaded. */
+  public Coordinator(ClusterAccess cluster, EventLoop loop, LocalNode localNode) {
+    this.loop = loop;
+    this.directory = new ReplicaDirectory(cluster, loop, localNode);
+    this.hedgeCounter = cluster.meters().counter("baton.query.hedges");
+  }
+
+  /**
+   * Completes with replies that together cover each partition exactly once. Time limits count from
+   * {@code startMs}.
+   */
+  public CompletableFuture<List<ShardReply>> fetchReplies(
+      Query query, long startMs, QueryMemoryPool.Reservation memory) {
+    return new ScatterGather(
+            query, startMs, memory, loop, directory, slowHedgePermits, hedgeCounter)
+        .start();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.baton.query;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.replica.RowAddresses;
+import dev.baton.replica.ShardSnapshot;
+import dev.baton.replica.Shards;
+import dev.baton.replica.StoredBlock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Replicas in which each block is one log record of epoch 1. */
+final class InMemoryShards implements Shards {
+  private record MemoryBlock(
+      int environmentId, long offset, long firstSequence, BlockHeader header, byte[] bytes)
+      implements StoredBlock, RowAddresses {
+
+    @Override
+    public long endSequence() {
+      return firstSequence + header().rowCount();
+    }
+
+    @Override
+    public Block openBlock() {
+      return Block.open(bytes);
+    }
+
+    @Override
+    public RowAddresses readAddresses() {
+      return this;
+    }
+
+    @Override
+    public long getSequence(int row) {
+      return firstSequence + row;
+    }
+
+    @Override
+    public Position getPosition(int row) {
+      return new Position(1, offset);
+    }
+
+    @Override
+    public int findFirstRow(long sequence) {
+      return Math.clamp(sequence - firstSequence, 0, header().rowCount());
+    }
+  }
+
+  final AtomicInteger openSnapshotCount = new AtomicInteger();
+  final Set<Integer> corruptPartitions = ConcurrentHashMap.newKeySet();
+  volatile long stalenessMs;
+
+  private final Map<Integer, List<MemoryBlock>> blocksByPartition = new HashMap<>();
+
+  synchronized void appendBlock(int partition, int environmentId, byte[] block) {
+    List<MemoryBlock> blocks = blocksByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    blocks.add(
+        new MemoryBlock(
+            environmentId, blocks.size(), getEndSequence(blocks), BlockHeader.parse(block), block));
+  }
+
+  @Override
+  public synchronized ShardSnapshot acquireSnapshot(int partition) {
+    List<MemoryBlock> blocks = List.copyOf(blocksByPartition.getOrDefault(partition, List.of()));
+    openSnapshotCount.incrementAndGet();
+    return new ShardSnapshot() {
+      @Override
+      public Checkpoint checkpoint() {
+        return new Checkpoint(new Position(1, blocks.size()), getEndSequence(blocks), 0);
+      }
+
+      @Override
+      public long freshAsOfMs() {
+        return ThreadEventLoop.readMonotonicMs() - stalenessMs;
+      }
+
+      @Override
+      public Iterable<StoredBlock> listBlocks(
+          int environmentId, long fromSequence, long minTimeNs, long maxTimeNs) {
+        return blocks.stream()
+            .filter(block ->
+                block.environmentId() == environmentId && block.endSequence() > fromSequence)
+            .filter(block ->
+                block.header().maxTimeNs() >= minTimeNs && block.header().minTimeNs() <= maxTimeNs)
+            .map(StoredBlock.class::cast)
+            .toList();
+      }
+
+      @Override
+      public void reportCorruption(CorruptDataException failure) {
+        corruptPartitions.add(partition);
+      }
+
+      @Override
+      public void close() {
+        openSnapshotCount.decrementAndGet();
+      }
+    };
+  }
+
+  /** Does not wait, which leaves the waiting to the coordinator's retries. */
+  @Override
+  public CompletableFuture<Void> awaitPosition(int partition, Position end, long timeoutMs) {
+    return CompletableFuture.failedFuture(new UnavailableException("timed out"));
+  }
+
+  private static long getEndSequence(List<MemoryBlock> blocks) {
+    return blocks.isEmpty() ? 0 : blocks.getLast().endSequence();
+  }
+}

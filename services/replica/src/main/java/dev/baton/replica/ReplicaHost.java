@@ -1,0 +1,119 @@
+package dev.baton.replica;
+
+import dev.baton.common.CallerRunsLoop;
+import dev.baton.common.EventLoop;
+import dev.baton.common.FatalErrors;
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.node.NodeContext;
+import dev.baton.replica.file.LocalDisk;
+import dev.baton.replica.lifecycle.ReplicaRuntime;
+import dev.baton.replica.lifecycle.ReplicaSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a query node's replicas on real threads and the node's disk. Thread-safe. */
+public final class ReplicaHost implements Shards, Service {
+  /** These threads mostly wait for fsync, which the file system batches across them. */
+  private static final int DISK_THREAD_COUNT = 8;
+
+  private static final int COPY_THREAD_COUNT = 4;
+  private static final long HEAP_BYTES_PER_MERGE_THREAD = 512 << 20;
+  private static final long STOP_TIMEOUT_MS = 2_000;
+
+  private final ThreadEventLoop timers = new ThreadEventLoop("replica-loop");
+  private final EventLoop loop = new CallerRunsLoop(timers);
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final ReplicaSet replicas;
+
+  private ReplicaHost(NodeContext node, PartitionedLog log, ReplicaSettings settings)
+      throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    int mergeThreadCount =
+        Math.clamp(
+            heapBytes / HEAP_BYTES_PER_MERGE_THREAD,
+            1,
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3));
+    replicas =
+        new ReplicaSet(
+            node,
+            log,
+            settings,
+            new ReplicaRuntime(
+                loop,
+                createPool("replica-disk-", DISK_THREAD_COUNT),
+                createPool("replica-copy-", COPY_THREAD_COUNT),
+                createPool("replica-merge-", mergeThreadCount),
+                mergeThreadCount,
+                heapBytes / 4,
+                new LocalDisk(node.dataDirectory().resolve("replicas"))));
+    // The loop's first task applies the placements.
+    CompletableFuture.runAsync(() -> {}, loop).join();
+  }
+
+  /**
+   * Returns once the metadata has loaded; the node becomes ready when its replicas have caught up.
+   */
+  public static ReplicaHost start(NodeContext node, PartitionedLog log, ReplicaSettings settings) {
+    try {
+      return new ReplicaHost(node, log, settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public ShardSnapshot acquireSnapshot(int partition) {
+    return replicas.acquireSnapshot(partition);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitPosition(int partition, Position end, long timeoutMs) {
+    return replicas.awaitPosition(partition, end, timeoutMs);
+  }
+
+  @Override
+  public void close() {
+    awaitWithTimeout(replicas.stopReplicas());
+    timers.close();
+    awaitWithTimeout(
+        CompletableFuture.runAsync(
+            () -> pools.forEach(ExecutorService::close), Thread::startVirtualThread));
+  }
+
+  /** Work that outlasts the timeout is abandoned, which is as safe as a crash. */
+  private static void awaitWithTimeout(CompletableFuture<?> work) {
+    work.completeOnTimeout(null, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+  }
+
+  /**
+   * A queue holds at most a few tasks per replica and peer, because each waits for its last one.
+   */
+  private Executor createPool(String namePrefix, int threadCount) {
+    ExecutorService pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name(namePrefix, 1)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure))
+                .factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pools.add(pool);
+    return pool;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.baton.replica;
+
+import dev.baton.common.InvalidInputException;
+
+/**
+ * How long a node's replicas keep events. Either limit may be 0, which means unlimited.
+ *
+ * @param maxAgeMs counted from an event's arrival, whatever its own time
+ * @param maxBytes for the data files of all replicas on the node; the oldest are deleted first
+ */
+public record ReplicaSettings(long maxAgeMs, long maxBytes) {
+  public ReplicaSettings {
+    if (maxAgeMs < 0 || maxBytes < 0) {
+      throw new InvalidInputException(
+          "replica retention must not be negative: maxAgeMs is %d and maxBytes is %d"
+              .formatted(maxAgeMs, maxBytes));
+    }
+  }
+}

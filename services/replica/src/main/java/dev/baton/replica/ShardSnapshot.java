@@ -1,0 +1,35 @@
+package dev.baton.replica;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.log.Checkpoint;
+
+/**
+ * An immutable prefix of one partition. Its files stay readable until it is closed. Thread-safe.
+ * Reads of it and of its blocks may block on the disk, and may throw {@link CorruptDataException}.
+ * They throw {@code UnavailableException} once the node has had to free the snapshot's batches in
+ * memory.
+ */
+public interface ShardSnapshot extends AutoCloseable {
+  /** Returns the end of the prefix. */
+  Checkpoint checkpoint();
+
+  /** Returns a time as {@link ReadResult#freshAsOfMs()} defines it. */
+  long freshAsOfMs();
+
+  /**
+   * Returns an environment's blocks in sequence order, loaded lazily. It omits those that have no
+   * row at or after {@code fromSequence}, and those whose times lie outside {@code minTimeNs} to
+   * {@code maxTimeNs}, both inclusive. The caller filters the rows of the others.
+   */
+  Iterable<StoredBlock> listBlocks(
+      int environmentId, long fromSequence, long minTimeNs, long maxTimeNs);
+
+  /**
+   * Has the replica verify its files after a read threw {@code failure}, and rebuild itself if one
+   * is corrupt.
+   */
+  void reportCorruption(CorruptDataException failure);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,20 @@
+package dev.baton.replica;
+
+import dev.baton.log.Position;
+import java.util.concurrent.CompletableFuture;
+
+/** The shard replicas of one node, as queries read them. Thread-safe and non-blocking. */
+public interface Shards {
+  /**
+   * Returns the current prefix of {@code partition}, which the caller must close. Throws {@code
+   * UnavailableException} if this node has no replica of it, or one that has not caught up.
+   */
+  ShardSnapshot acquireSnapshot(int partition);
+
+  /**
+   * Completes once the position of the replica's checkpoint is at least {@code end}, so that it
+   * covers all positions below {@code end}. Fails with {@code UnavailableException} after {@code
+   * timeoutMs}, or if this node has no replica. Completes on a thread that must not block.
+   */
+  CompletableFuture<Void> awaitPosition(int partition, Position end, long timeoutMs);
+}

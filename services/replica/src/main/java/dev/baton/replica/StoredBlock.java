@@ -1,0 +1,21 @@
+package dev.baton.replica;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+
+/**
+ * Consecutive batches of one environment in one partition, as a block with rows in sequence order.
+ */
+public interface StoredBlock {
+  /** Returns the row count and the time bounds without any I/O. */
+  BlockHeader header();
+
+  /** Returns the sequence of the last row plus one. */
+  long endSequence();
+
+  /** Opens the block, which is readable until its snapshot is closed. */
+  Block openBlock();
+
+  /** Reads each row's sequence and position. */
+  RowAddresses readAddresses();
+}

@@ -1,0 +1,86 @@
+package dev.baton.replica.file;
+
+import dev.baton.common.StoredFormat;
+import dev.baton.log.LoggedBatch;
+import dev.baton.log.Position;
+import dev.baton.replica.RowAddresses;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The addresses of a block's rows, as one fixed-size entry for each batch. */
+final class BatchAddresses implements RowAddresses {
+  private static final StoredFormat FORMAT = new StoredFormat("BADR", 1);
+  private static final int SEQUENCE_OFFSET = 4;
+  private static final int EPOCH_OFFSET = 12;
+  private static final int LOG_OFFSET_OFFSET = 16;
+  private static final int ENTRY_BYTES = 24;
+
+  private final byte[] bytes;
+  private final ByteBuffer entries;
+  private final int rowCount;
+
+  private BatchAddresses(byte[] bytes, int rowCount) {
+    this.bytes = bytes;
+    this.entries = ByteBuffer.wrap(bytes);
+    this.rowCount = rowCount;
+  }
+
+  static BatchAddresses ofBatch(LoggedBatch batch) {
+    return new BatchAddresses(
+        ByteBuffer.allocate(ENTRY_BYTES)
+            .putInt(0)
+            .putLong(batch.firstSequence())
+            .putInt(batch.position().epoch())
+            .putLong(batch.position().offset())
+            .array(),
+        batch.batch().eventCount());
+  }
+
+  static BatchAddresses concatenate(List<BatchAddresses> parts) {
+    ByteBuffer merged =
+        ByteBuffer.allocate(parts.stream().mapToInt(part -> part.bytes.length).sum());
+    int rowCount = 0;
+    for (BatchAddresses part : parts) {
+      int start = merged.position();
+      merged.put(part.bytes);
+      for (int entry = start; entry < merged.position(); entry += ENTRY_BYTES) {
+        merged.putInt(entry, merged.getInt(entry) + rowCount);
+      }
+      rowCount += part.rowCount;
+    }
+    return new BatchAddresses(merged.array(), rowCount);
+  }
+
+  static BatchAddresses parse(byte[] stored, int rowCount, String source) {
+    return new BatchAddresses(FORMAT.unwrapPayload(stored, source), rowCount);
+  }
+
+  byte[] toBytes() {
+    return FORMAT.wrapPayload(bytes);
+  }
+
+  @Override
+  public long getSequence(int row) {
+    int entry = findEntry(row);
+    return entries.getLong(entry + SEQUENCE_OFFSET) + row - entries.getInt(entry);
+  }
+
+  @Override
+  public Position getPosition(int row) {
+    int entry = findEntry(row);
+    return new Position(
+        entries.getInt(entry + EPOCH_OFFSET), entries.getLong(entry + LOG_OFFSET_OFFSET));
+  }
+
+  @Override
+  public int findFirstRow(long sequence) {
+    return BinarySearch.findFirstMatch(rowCount, row -> getSequence(row) >= sequence);
+  }
+
+  private int findEntry(int row) {
+    int next =
+        BinarySearch.findFirstMatch(
+            bytes.length / ENTRY_BYTES, index -> entries.getInt(index * ENTRY_BYTES) > row);
+    return (next - 1) * ENTRY_BYTES;
+  }
+}

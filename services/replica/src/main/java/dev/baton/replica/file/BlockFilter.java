@@ -1,0 +1,17 @@
+package dev.baton.replica.file;
+
+import dev.baton.replica.ShardSnapshot;
+import dev.baton.replica.StoredBlock;
+
+/** The arguments of {@link ShardSnapshot#listBlocks}. */
+public record BlockFilter(int environmentId, long fromSequence, long minTimeNs, long maxTimeNs) {
+  /** Tests a block that is known to belong to the environment. */
+  public boolean isMatch(StoredBlock block) {
+    return block.endSequence() > fromSequence
+        && overlapsTimes(block.header().minTimeNs(), block.header().maxTimeNs());
+  }
+
+  boolean overlapsTimes(long otherMinTimeNs, long otherMaxTimeNs) {
+    return otherMinTimeNs <= maxTimeNs && otherMaxTimeNs >= minTimeNs;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.baton.replica.file;
+
+import dev.baton.block.BlockHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the content of a data file: environments by ascending ID, and their blocks in order. */
+final class DataFileWriter {
+  private final PendingFile file;
+  private final List<EnvironmentDirectory.Entry> environments = new ArrayList<>();
+  private final List<IndexEntry> index = new ArrayList<>();
+
+  DataFileWriter(PendingFile file) {
+    this.file = file;
+  }
+
+  /**
+   * Writes and finishes a file of level 0 with {@code blocks}, which are consecutive in the log.
+   * Without a {@code merger} they are copied.
+   */
+  static FileInfo writeLogBlocks(
+      PendingFile file, List<LogBlock> blocks, @Nullable FileMerger merger, long wallClockMs)
+      throws IOException {
+    SortedMap<Integer, List<LogBlock>> byEnvironment =
+        blocks.stream()
+            .collect(
+                Collectors.groupingBy(LogBlock::environmentId, TreeMap::new, Collectors.toList()));
+    DataFileWriter writer = new DataFileWriter(file);
+    for (Map.Entry<Integer, List<LogBlock>> environment : byEnvironment.entrySet()) {
+      if (merger != null) {
+        merger.writeEnvironment(environment.getKey(), List.copyOf(environment.getValue()), writer);
+      } else {
+        writer.copyBlocks(environment.getValue());
+        writer.endEnvironment(environment.getKey());
+      }
+    }
+    LogBlock last = blocks.getLast();
+    return writer.finishFile(
+        new FileInfo.Content(
+            blocks.getFirst().firstSequence(),
+            last.endSequence(),
+            merger != null && file.sizeBytes() >= FileInfo.LARGE_FILE_BYTES ? 1 : 0,
+            Math.max(wallClockMs, last.appendTimeMs())));
+  }
+
+  void copyBlocks(List<? extends EncodedBlock> blocks) throws IOException {
+    for (EncodedBlock block : blocks) {
+      writeBlock(block.readEncoded(), block.header(), block.readBatchAddresses());
+    }
+  }
+
+  void writeBlock(byte[] block, BlockHeader header, BatchAddresses addresses) throws IOException {
+    byte[] addressBytes = addresses.toBytes();
+    long endSequence = addresses.getSequence(header.rowCount() - 1) + 1;
+    index.add(
+        new IndexEntry(file.sizeBytes(), block.length, addressBytes.length, endSequence, header));
+    file.appendBytes(block);
+    file.appendBytes(addressBytes);
+  }
+
+  /**
+   * Assigns the blocks since the previous call, of which there is at least one, to an environment.
+   */
+  void endEnvironment(int environmentId) throws IOException {
+    byte[] indexBytes = IndexEntry.encodeIndex(index);
+    environments.add(
+        new EnvironmentDirectory.Entry(
+            environmentId,
+            file.sizeBytes(),
+            indexBytes.length,
+            index.stream().mapToLong(entry -> entry.header().minTimeNs()).min().orElseThrow(),
+            index.stream().mapToLong(entry -> entry.header().maxTimeNs()).max().orElseThrow()));
+    file.appendBytes(indexBytes);
+    index.clear();
+  }
+
+  FileInfo finishFile(FileInfo.Content content) throws IOException {
+    byte[] directory = EnvironmentDirectory.encodeEntries(environments);
+    file.appendBytes(directory);
+    file.appendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(directory.length).array());
+    return file.finishFile(content);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.baton.replica.file;
+
+import dev.baton.replica.RowAddresses;
+import dev.baton.replica.StoredBlock;
+
+/** A stored block that can be copied into a data file without being decoded. */
+abstract class EncodedBlock implements StoredBlock {
+  abstract byte[] readEncoded();
+
+  abstract BatchAddresses readBatchAddresses();
+
+  @Override
+  public final RowAddresses readAddresses() {
+    return readBatchAddresses();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.baton.replica.file;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+import dev.baton.block.BlockMerger;
+import dev.baton.common.CorruptDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges batches or data files into one data file. Small blocks of an environment become row
+ * groups, and large ones are copied, so that only the events of quiet environments are encoded more
+ * than once. Memory is that of one row group. Reusable; not thread-safe.
+ */
+public final class FileMerger {
+  private static final Logger LOG = LoggerFactory.getLogger(FileMerger.class);
+  private static final int MIN_COPIED_ROW_COUNT = 2048;
+  private static final int MIN_COPIED_DECODED_BYTES = 4 << 20;
+  private static final int GROUP_ROW_COUNT = 16_384;
+  private static final int GROUP_DECODED_BYTES = 12 << 20;
+
+  private final BlockMerger merger = new BlockMerger();
+
+  /**
+   * Writes the events of {@code inputs}, which are consecutive, to {@code output} and finishes it.
+   */
+  FileInfo mergeFiles(List<DataFile> inputs, PendingFile output) throws IOException {
+    DataFileWriter writer = new DataFileWriter(output);
+    for (int environmentId :
+        inputs.stream().flatMapToInt(DataFile::listEnvironmentIds).distinct().sorted().toArray()) {
+      BlockFilter filter = new BlockFilter(environmentId, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+      List<EncodedBlock> blocks =
+          inputs.stream().flatMap(input -> input.listBlocks(filter).stream()).toList();
+      writeEnvironment(environmentId, blocks, writer);
+    }
+    FileInfo.Content first = inputs.getFirst().info().content();
+    FileInfo.Content last = inputs.getLast().info().content();
+    return writer.finishFile(
+        new FileInfo.Content(
+            first.firstSequence(), last.endSequence(), first.level() + 1, last.arrivalTimeMs()));
+  }
+
+  /** Writes all {@code blocks} of one environment. */
+  void writeEnvironment(int environmentId, List<EncodedBlock> blocks, DataFileWriter writer)
+      throws IOException {
+    for (int next = 0; next < blocks.size(); ) {
+      next += writeGroup(blocks.subList(next, blocks.size()), writer);
+    }
+    writer.endEnvironment(environmentId);
+  }
+
+  /** Writes a prefix of {@code blocks}, and returns its length. */
+  private int writeGroup(List<EncodedBlock> blocks, DataFileWriter writer) throws IOException {
+    if (blocks.size() == 1 || isLarge(blocks.get(0)) || isLarge(blocks.get(1))) {
+      writer.copyBlocks(blocks.subList(0, 1));
+      return 1;
+    }
+    List<BatchAddresses> addresses = new ArrayList<>();
+    byte[] group;
+    try {
+      fillMerger(blocks, addresses);
+      group = merger.build();
+    } catch (CorruptDataException e) {
+      if (addresses.isEmpty()) {
+        throw e;
+      }
+      // Input files have passed their checksums, so the block was already damaged in the log.
+      LOG.error("Copying {} blocks without merging them: {}", addresses.size(), e.getMessage());
+      writer.copyBlocks(blocks.subList(0, addresses.size()));
+      return addresses.size();
+    }
+
+    writer.writeBlock(group, BlockHeader.parse(group), BatchAddresses.concatenate(addresses));
+    return addresses.size();
+  }
+
+  private void fillMerger(List<EncodedBlock> blocks, List<BatchAddresses> addresses) {
+    merger.reset();
+    for (EncodedBlock block : blocks) {
+      if (isLarge(block)
+          || merger.rowCount() >= GROUP_ROW_COUNT
+          || merger.estimateDecodedBytes() >= GROUP_DECODED_BYTES) {
+        return;
+      }
+      addresses.add(block.readBatchAddresses());
+      merger.addBlock(Block.open(block.readEncoded()));
+    }
+  }
+
+  private static boolean isLarge(EncodedBlock block) {
+    return block.header().rowCount() >= MIN_COPIED_ROW_COUNT
+        || block.header().decodedBytes() >= MIN_COPIED_DECODED_BYTES;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.baton.replica.file;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+import dev.baton.common.CorruptDataException;
+import dev.baton.log.LoggedBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A batch in memory, as it was read from the log. */
+public final class LogBlock extends EncodedBlock {
+  private static final Logger LOG = LoggerFactory.getLogger(LogBlock.class);
+
+  /** The approximate heap size of the objects around a payload. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  private final LoggedBatch logged;
+  private final BlockHeader header;
+
+  /** A copy, because each query tests it for every batch in memory. */
+  private final int environmentId;
+
+  public LogBlock(LoggedBatch logged) {
+    this.logged = logged;
+    this.environmentId = logged.batch().environmentId();
+    this.header = parseHeader(logged);
+  }
+
+  /**
+   * A block that was damaged before it reached the log is stored as it is, with unbounded times.
+   * Queries of its environment then fail instead of omitting it, and other environments continue.
+   */
+  private static BlockHeader parseHeader(LoggedBatch logged) {
+    try {
+      return BlockHeader.parse(logged.batch().payload());
+    } catch (CorruptDataException e) {
+      LOG.error(
+          "The batch of environment {} at {} is unreadable: {}",
+          logged.batch().environmentId(),
+          logged.position(),
+          e.getMessage());
+      return new BlockHeader(
+          logged.batch().eventCount(), Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+    }
+  }
+
+  public int environmentId() {
+    return environmentId;
+  }
+
+  public int heapBytes() {
+    return logged.batch().payload().length + OVERHEAD_BYTES;
+  }
+
+  long firstSequence() {
+    return logged.firstSequence();
+  }
+
+  long appendTimeMs() {
+    return logged.appendTimeMs();
+  }
+
+  @Override
+  public BlockHeader header() {
+    return header;
+  }
+
+  @Override
+  public long endSequence() {
+    return logged.firstSequence() + logged.batch().eventCount();
+  }
+
+  @Override
+  public Block openBlock() {
+    return Block.open(readEncoded());
+  }
+
+  @Override
+  byte[] readEncoded() {
+    return logged.batch().payload();
+  }
+
+  @Override
+  BatchAddresses readBatchAddresses() {
+    return BatchAddresses.ofBatch(logged);
+  }
+}

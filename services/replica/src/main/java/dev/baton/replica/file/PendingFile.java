@@ -1,0 +1,52 @@
+package dev.baton.replica.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+
+/** A data file that is being written. Closing it before {@link #finishFile} deletes it. */
+public final class PendingFile implements Closeable {
+  private final ShardDirectory directory;
+  private final long id;
+  private final ShardDirectory.OutputFile output;
+  private final CRC32C checksum = new CRC32C();
+  private long sizeBytes;
+  private boolean isFinished;
+
+  PendingFile(ShardDirectory directory, long id) throws IOException {
+    this.directory = directory;
+    this.id = id;
+    this.output = directory.createFile(FileInfo.formatName(id));
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public int checksum() {
+    return (int) checksum.getValue();
+  }
+
+  public void appendBytes(byte[] bytes) throws IOException {
+    output.appendBytes(bytes);
+    checksum.update(bytes);
+    sizeBytes += bytes.length;
+  }
+
+  /** Makes the file's content and name durable, so that a manifest may list it. */
+  public FileInfo finishFile(FileInfo.Content content) throws IOException {
+    output.syncFile();
+    directory.syncDirectory();
+    isFinished = true;
+    return new FileInfo(id, sizeBytes, checksum(), content);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (output) {
+      if (!isFinished) {
+        directory.deleteFile(FileInfo.formatName(id));
+      }
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.baton.replica.lifecycle;
+
+import dev.baton.common.EventLoop;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.EpochBoundary;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.ReadResult;
+import dev.baton.replica.file.FileMerger;
+import dev.baton.replica.file.ShardFiles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a partition from the committed checkpoint: it reads batches into memory, where they are
+ * queryable at once, and flushes them. While flushes fail it keeps the batches and retries, and the
+ * {@link ReadBudget} stops its reads. Confined to the loop, except for the two getters.
+ */
+final class LogTailer {
+  private static final Logger LOG = LoggerFactory.getLogger(LogTailer.class);
+
+  /** A longer interval makes larger row groups, but a restart then reads more of the log again. */
+  private static final long FLUSH_INTERVAL_MS = 15_000;
+
+  /** An idle partition's position advances too, and committing it lets the log be trimmed. */
+  private static final long IDLE_FLUSH_INTERVAL_MS = 30_000;
+
+  private static final long FLUSH_RETRY_MS = 1_000;
+  private static final long FLUSH_BYTES = 16 << 20;
+
+  /** A read of this size that leaves the replica stale suggests that more is waiting. */
+  private static final long BACKLOG_READ_BYTES = 512 << 10;
+
+  private static final long BACKLOG_STALENESS_MS = 3_000;
+
+  private final ReplicaContext context;
+  private final EventLoop loop;
+  private final ShardFiles files;
+  private final PartitionCursor cursor;
+  private final Runnable onProgress;
+  private final Consumer<Throwable> onReadFailure;
+  private final List<EpochBoundary> unflushedBoundaries = new ArrayList<>();
+  private volatile UnflushedBatches tail;
+  private volatile @Nullable String flushProblem;
+  private Checkpoint committed;
+  private @Nullable CompletableFuture<Void> runningFlush;
+  private long lastFlushMs;
+  private boolean isReading;
+  private boolean hasBacklog = true;
+  private boolean isStopped;
+
+  LogTailer(
+      ReplicaContext context,
+      ShardFiles files,
+      Checkpoint committed,
+      Runnable onProgress,
+      Consumer<Throwable> onReadFailure) {
+    this.context = context;
+    this.loop = context.loop();
+    this.files = files;
+    this.committed = committed;
+    this.onProgress = onProgress;
+    this.onReadFailure = onReadFailure;
+    this.tail = UnflushedBatches.startAt(committed);
+    this.cursor = context.log().openCursor(files.partition(), committed);
+    // Spreads the flushes of replicas that start together over the interval.
+    this.lastFlushMs = loop.monotonicMs() - (files.partition() * 1_931L) % FLUSH_INTERVAL_MS;
+  }
+
+  UnflushedBatches getTail() {
+    return tail;
+  }
+
+  @Nullable String getFlushProblem() {
+    return flushProblem;
+  }
+
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** Starts a flush if one is due, and a read if memory allows. */
+  void startDueWork() {
+    if (isStopped) {
+      return;
+    }
+    if (runningFlush == null && isFlushDue()) {
+      startFlush();
+    }
+    if (!isReading && !context.budget().isReadBlocked(tail.heapBytes())) {
+      isReading = true;
+      if (hasBacklog) {
+        context.budget().enqueueBacklogRead(this::startRead);
+      } else {
+        startRead();
+      }
+    }
+  }
+
+  /** Drops the batches in memory, and completes once no flush can change the files any more. */
+  CompletableFuture<Void> stopTailing() {
+    isStopped = true;
+    cursor.close();
+    context.budget().addBufferedBytes(-tail.heapBytes());
+    return runningFlush == null ? CompletableFuture.completedFuture(null) : runningFlush;
+  }
+
+  private CompletableFuture<?> startRead() {
+    if (isStopped) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<ReadResult> read = cursor.readNext();
+    loop.onCompletion(
+        read,
+        this::applyResult,
+        failure -> {
+          if (!isStopped) {
+            onReadFailure.accept(failure);
+          }
+        });
+    return read;
+  }
+
+  private void applyResult(ReadResult result) {
+    if (isStopped) {
+      return;
+    }
+    UnflushedBatches previous = tail;
+    tail = previous.appendResult(result);
+    unflushedBoundaries.addAll(result.boundaries());
+    long readBytes = tail.heapBytes() - previous.heapBytes();
+    hasBacklog =
+        readBytes >= BACKLOG_READ_BYTES
+            && loop.monotonicMs() - result.freshAsOfMs() > BACKLOG_STALENESS_MS;
+    isReading = false;
+    context.budget().addBufferedBytes(readBytes);
+    context
+        .metrics()
+        .appliedEvents
+        .increment((double) (result.checkpoint().sequence() - previous.checkpoint().sequence()));
+    startDueWork();
+    onProgress.run();
+  }
+
+  private boolean isFlushDue() {
+    long elapsedMs = loop.monotonicMs() - lastFlushMs;
+    if (flushProblem != null) {
+      return elapsedMs >= FLUSH_RETRY_MS;
+    }
+    if (!unflushedBoundaries.isEmpty()
+        || tail.checkpoint().position().epoch() != committed.position().epoch()) {
+      return true;
+    }
+    if (tail.blockCount() == 0) {
+      return elapsedMs >= IDLE_FLUSH_INTERVAL_MS && !tail.checkpoint().equals(committed);
+    }
+    return elapsedMs >= FLUSH_INTERVAL_MS
+        || tail.heapBytes() >= FLUSH_BYTES
+        || context.budget().isFlushNeeded(tail.heapBytes());
+  }
+
+  private void startFlush() {
+    UnflushedBatches flushed = tail;
+    List<EpochBoundary> boundaries = List.copyOf(unflushedBoundaries);
+    lastFlushMs = loop.monotonicMs();
+    // If reads are waiting for this flush, it leaves the small blocks to a background merge.
+    boolean isUrgent = hasBacklog || context.budget().isReadBlocked(flushed.heapBytes());
+    runningFlush =
+        DiskTask.submitTask(
+            context.runtime().diskExecutor(),
+            () ->
+                files.appendBlocks(
+                    flushed.listBlocks(),
+                    flushed.checkpoint(),
+                    boundaries,
+                    isUrgent ? null : new FileMerger(),
+                    loop.wallClockMs()));
+    loop.onCompletion(
+        runningFlush, _ -> finishFlush(flushed, boundaries.size()), this::recordFlushFailure);
+  }
+
+  private void finishFlush(UnflushedBatches flushed, int boundaryCount) {
+    runningFlush = null;
+    flushProblem = null;
+    if (isStopped) {
+      return;
+    }
+    committed = flushed.checkpoint();
+    unflushedBoundaries.subList(0, boundaryCount).clear();
+    UnflushedBatches remaining = tail.removePrefix(flushed);
+    tail = remaining;
+    context.budget().addBufferedBytes(-flushed.heapBytes());
+    context.snapshots().recordFlush(flushed.heapBytes());
+    startDueWork();
+  }
+
+  private void recordFlushFailure(Throwable failure) {
+    runningFlush = null;
+    if (flushProblem == null) {
+      LOG.warn("Cannot flush partition {}; retrying: {}", files.partition(), failure.toString());
+    }
+    flushProblem = "cannot flush: " + failure.getMessage();
+    context.metrics().diskFailures.increment();
+  }
+}

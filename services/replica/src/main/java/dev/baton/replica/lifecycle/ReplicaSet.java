@@ -1,0 +1,187 @@
+package dev.baton.replica.lifecycle;
+
+import dev.baton.common.EventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeContext;
+import dev.baton.node.PartitionStatus;
+import dev.baton.replica.ReplicaSettings;
+import dev.baton.replica.ShardSnapshot;
+import dev.baton.replica.Shards;
+import dev.baton.replica.file.ShardFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The replicas of one node: it follows the placements, drives their periodic work, and reports
+ * their state. It starts no thread and reads no clock of its own. Thread-safe.
+ */
+public final class ReplicaSet implements Shards {
+  private static final long TICK_MS = 250;
+  private static final int MAX_REPORTED_PROBLEM_COUNT = 3;
+
+  private final String nodeName;
+  private final EventLoop loop;
+  private final ClusterSettings cluster;
+  private final TableCache<Placement> placements;
+  private final ReplicaContext context;
+  private final Maintenance maintenance;
+
+  /** Entries are added on the loop and never removed, so that one object owns each directory. */
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+
+  /** Set once all replicas have caught up. One that is added later leaves the node ready. */
+  private volatile boolean hasStarted;
+
+  private boolean isStopped;
+
+  /** Blocks until the cluster's metadata has loaded. */
+  public ReplicaSet(
+      NodeContext node, PartitionedLog log, ReplicaSettings settings, ReplicaRuntime runtime)
+      throws IOException {
+    nodeName = node.self().name();
+    loop = runtime.loop();
+    cluster = node.cluster().awaitSettings();
+    placements = node.cluster().awaitTable(Tables.PLACEMENTS);
+    context =
+        new ReplicaContext(
+            runtime,
+            log,
+            new ReadBudget(loop, runtime.bufferBytes()),
+            new OpenSnapshots(runtime.bufferBytes()),
+            new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
+            new Peers(node),
+            new ReplicaMetrics(node.cluster().meters()));
+    maintenance = new Maintenance(context, settings, replicas.values());
+    runtime.disk().listPartitions().forEach(this::addReplica);
+    context.metrics().addGauges(replicas.values(), context.budget());
+    Peers.serveFiles(
+        node.rpc(), partition -> getReplica(partition).files(), runtime.diskExecutor());
+    node.health().addReadinessCheck(this::listProblems);
+    node.health().addPartitionSource(this::listStatuses);
+    loop.execute(this::runTick);
+  }
+
+  @Override
+  public ShardSnapshot acquireSnapshot(int partition) {
+    return getReplica(partition).acquireSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitPosition(int partition, Position end, long timeoutMs) {
+    Replica replica = replicas.get(partition);
+    if (replica == null || !replica.isPlaced()) {
+      return CompletableFuture.failedFuture(describeAbsence(partition));
+    }
+    if (replica.hasReached(end)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    loop.execute(() -> replica.addWaiter(end, timeoutMs, reached));
+    return reached;
+  }
+
+  /** Stops reading and closes the files. Unflushed batches are read again after a restart. */
+  public CompletableFuture<Void> stopReplicas() {
+    return CompletableFuture.runAsync(
+            () -> {
+              isStopped = true;
+              replicas.values().forEach(Replica::shutDown);
+            },
+            loop)
+        .thenRunAsync(
+            () -> replicas.values().forEach(replica -> replica.files().closeFiles()),
+            context.runtime().diskExecutor());
+  }
+
+  private void runTick() {
+    if (isStopped) {
+      return;
+    }
+    loop.schedule(TICK_MS, this::runTick);
+    int placementCount = 0;
+    for (int partition = 0; partition < cluster.partitionCount(); partition++) {
+      Optional<Placement> placement = placements.getValue(Integer.toString(partition));
+      if (placement.isPresent()) {
+        placementCount++;
+        applyPlacement(placement.get());
+      }
+    }
+    context
+        .publisher()
+        .publishIfDue(
+            replicas.values().stream().filter(Replica::isPlaced).map(Replica::files).toList());
+    maintenance.startDueWork();
+    if (!hasStarted
+        && placementCount == cluster.partitionCount()
+        && replicas.values().stream().noneMatch(Replica::isRecovering)) {
+      hasStarted = true;
+    }
+  }
+
+  private void applyPlacement(Placement placement) {
+    boolean isPlaced = placement.replicas().contains(nodeName);
+    if (isPlaced || replicas.containsKey(placement.partition())) {
+      addReplica(placement.partition()).applyPlacement(isPlaced);
+    }
+  }
+
+  private Replica addReplica(int partition) {
+    return replicas.computeIfAbsent(
+        partition,
+        _ ->
+            new Replica(
+                context, new ShardFiles(context.runtime().disk(), cluster.clusterId(), partition)));
+  }
+
+  private Replica getReplica(int partition) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      throw describeAbsence(partition);
+    }
+    return replica;
+  }
+
+  private UnavailableException describeAbsence(int partition) {
+    return new UnavailableException(
+        "node " + nodeName + " has no replica of partition " + partition);
+  }
+
+  private List<String> listProblems() {
+    List<String> problems = new ArrayList<>();
+    if (!hasStarted) {
+      long recoveringCount = replicas.values().stream().filter(Replica::isRecovering).count();
+      problems.add(
+          recoveringCount == 0
+              ? "waiting for the placement of replicas"
+              : recoveringCount + " replicas have not caught up");
+    }
+    replicas.values().stream()
+        .flatMap(replica -> replica.findProblem().stream())
+        .limit(MAX_REPORTED_PROBLEM_COUNT)
+        .forEach(problems::add);
+    return problems;
+  }
+
+  private List<PartitionStatus> listStatuses() {
+    return replicas.values().stream()
+        .filter(Replica::isPlaced)
+        .<PartitionStatus>map(replica ->
+            new PartitionStatus.Reading(
+                replica.files().partition(),
+                context.publisher().consumerKey(),
+                replica.getAppliedCheckpoint(),
+                replica.getStalenessMs()))
+        .toList();
+  }
+}

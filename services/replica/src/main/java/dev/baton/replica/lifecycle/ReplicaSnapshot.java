@@ -1,0 +1,168 @@
+package dev.baton.replica.lifecycle;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Checkpoint;
+import dev.baton.replica.RowAddresses;
+import dev.baton.replica.ShardSnapshot;
+import dev.baton.replica.StoredBlock;
+import dev.baton.replica.file.BlockFilter;
+import dev.baton.replica.file.FileInfo;
+import dev.baton.replica.file.FileSet;
+import dev.baton.replica.file.LogBlock;
+import dev.baton.replica.file.ShardFiles;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Committed files, followed by the batches in memory that they do not yet have. */
+final class ReplicaSnapshot implements ShardSnapshot {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSnapshot.class);
+
+  private final ShardFiles shard;
+  private final OpenSnapshots openSnapshots;
+  private final Checkpoint tailEnd;
+  private final long freshAsOfMs;
+  private final FileSet files;
+  private final Checkpoint committed;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile @Nullable UnflushedBatches retainedTail;
+
+  /** Batches leave the tail only after their commit, so files acquired after it leave no gap. */
+  ReplicaSnapshot(UnflushedBatches tail, ShardFiles shard, OpenSnapshots openSnapshots) {
+    this.shard = shard;
+    this.openSnapshots = openSnapshots;
+    this.retainedTail = tail;
+    this.tailEnd = tail.checkpoint();
+    this.freshAsOfMs = tail.freshAsOfMs();
+    this.files = shard.acquireFiles();
+    this.committed = files.manifest().checkpoint();
+    if (committed.sequence() < tail.firstSequence()) {
+      files.close();
+      throw new UnavailableException(
+          "the replica of partition " + shard.partition() + " was just rebuilt");
+    }
+    openSnapshots.addSnapshot(this);
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    return committed.position().compareTo(tailEnd.position()) > 0 ? committed : tailEnd;
+  }
+
+  @Override
+  public long freshAsOfMs() {
+    return freshAsOfMs;
+  }
+
+  @Override
+  public Iterable<StoredBlock> listBlocks(
+      int environmentId, long fromSequence, long minTimeNs, long maxTimeNs) {
+    BlockFilter filter = new BlockFilter(environmentId, fromSequence, minTimeNs, maxTimeNs);
+    return () -> new BlockIterator(filter);
+  }
+
+  @Override
+  public void reportCorruption(CorruptDataException failure) {
+    if (shard.findUnverifiedFile().isEmpty()) {
+      LOG.warn(
+          "Verifying the files of partition {} after a failed read: {}",
+          shard.partition(),
+          failure.getMessage());
+      shard.requestVerification();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed.getAndSet(true)) {
+      openSnapshots.removeSnapshot(this);
+      releaseTail();
+      files.close();
+    }
+  }
+
+  /** Makes every later read that needs a batch in memory fail as unavailable. */
+  void releaseTail() {
+    retainedTail = null;
+  }
+
+  private UnflushedBatches getTail() {
+    UnflushedBatches tail = retainedTail;
+    if (tail == null) {
+      throw new UnavailableException(
+          "the query ran so long that its snapshot of partition " + shard.partition() + " expired");
+    }
+    return tail;
+  }
+
+  private List<StoredBlock> listUnflushedBlocks(BlockFilter filter) {
+    UnflushedBatches tail = getTail();
+    List<StoredBlock> matching = new ArrayList<>();
+    for (int i = 0; i < tail.blockCount(); i++) {
+      LogBlock block = tail.blocks()[i];
+      if (block.environmentId() == filter.environmentId()
+          && block.endSequence() > committed.sequence()
+          && filter.isMatch(block)) {
+        matching.add(new UnflushedBlock(this, i, block.header(), block.endSequence()));
+      }
+    }
+    return matching;
+  }
+
+  /** Refers to a batch only through the snapshot, so that {@link #releaseTail} frees it. */
+  private record UnflushedBlock(
+      ReplicaSnapshot snapshot, int index, BlockHeader header, long endSequence)
+      implements StoredBlock {
+    @Override
+    public Block openBlock() {
+      return snapshot.getTail().blocks()[index].openBlock();
+    }
+
+    @Override
+    public RowAddresses readAddresses() {
+      return snapshot.getTail().blocks()[index].readAddresses();
+    }
+  }
+
+  /** Reads one file's index at a time, and then the batches in memory. */
+  private final class BlockIterator implements Iterator<StoredBlock> {
+    private final BlockFilter filter;
+    private final Iterator<FileInfo> remainingFiles = files.manifest().files().iterator();
+    private Iterator<? extends StoredBlock> blocks = Collections.emptyIterator();
+    private boolean isInTail;
+
+    BlockIterator(BlockFilter filter) {
+      this.filter = filter;
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (!blocks.hasNext() && !isInTail) {
+        isInTail = !remainingFiles.hasNext();
+        blocks =
+            (isInTail
+                    ? listUnflushedBlocks(filter)
+                    : files.listBlocks(remainingFiles.next(), filter))
+                .iterator();
+      }
+      return blocks.hasNext();
+    }
+
+    @Override
+    public StoredBlock next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return blocks.next();
+    }
+  }
+}

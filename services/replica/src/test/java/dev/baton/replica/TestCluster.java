@@ -1,0 +1,199 @@
+package dev.baton.replica;
+
+import dev.baton.common.Endpoint;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.LogMismatchException;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
+import dev.baton.metadata.InMemoryMetadataStore;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Retention;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import dev.baton.node.NodeHealth;
+import dev.baton.transport.rpc.RpcClient;
+import dev.baton.transport.rpc.RpcMethod;
+import dev.baton.transport.rpc.RpcRouter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * The metadata of query nodes in one process, whose calls to each other run on the caller's thread.
+ */
+public final class TestCluster implements RpcClient {
+  private static final class Router implements RpcRouter {
+    final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers =
+        new ConcurrentHashMap<>();
+
+    @Override
+    public <Q, R> void addMethod(
+        RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(method.name(), method.wrapHandler(handler));
+    }
+  }
+
+  private final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
+  private final Map<String, Router> routers = new ConcurrentHashMap<>();
+  private final AtomicInteger activeCallCount = new AtomicInteger();
+
+  public TestCluster(String clusterId, int partitionCount) {
+    putEntry(
+        Tables.SETTINGS,
+        Tables.SINGLETON_KEY,
+        new ClusterSettings(clusterId, partitionCount, 0, "blue"));
+  }
+
+  /** Registers a new process of node {@code name}. */
+  public NodeContext connectNode(String name, Path dataDirectory) {
+    NodeInfo info = new NodeInfo(name, Role.QUERY, name, new Endpoint(name, 1), "", null);
+    putEntry(Tables.NODES, name, info);
+    Router router = new Router();
+    routers.put(name, router);
+    return new NodeContext(
+        info,
+        dataDirectory,
+        new ClusterAccess(name, null, metadata, this, new SimpleMeterRegistry()),
+        null,
+        router,
+        new NodeHealth());
+  }
+
+  public void disconnectNode(String name) {
+    routers.remove(name);
+  }
+
+  public boolean isCallActive() {
+    return activeCallCount.get() > 0;
+  }
+
+  public void placeReplicas(int partition, List<String> nodeNames) {
+    putEntry(
+        Tables.PLACEMENTS,
+        Integer.toString(partition),
+        new Placement(partition, List.of(), nodeNames, List.of()));
+  }
+
+  public Optional<PartitionProgress> findProgress(String nodeName, int partition) {
+    return metadata
+        .readEntry(
+            Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, nodeName))
+        .join()
+        .map(entry -> entry.value().partitions().get(partition));
+  }
+
+  public Checkpoint getLogStart(int partition) {
+    return metadata
+        .readEntry(Tables.RETENTION, Tables.SINGLETON_KEY)
+        .join()
+        .map(entry -> entry.value().startOf(partition))
+        .orElse(Checkpoint.START);
+  }
+
+  /** Trims {@code partition} as far as its registered consumers allow, as a controller does. */
+  public void trimLog(int partition) {
+    metadata
+        .updateEntry(
+            Tables.RETENTION,
+            Tables.SINGLETON_KEY,
+            current -> {
+              Map<Integer, Checkpoint> starts =
+                  new TreeMap<>(current.map(Retention::starts).orElse(Map.of()));
+              metadata.readTable(Tables.CONSUMERS).join().values().stream()
+                  .map(entry -> entry.value().partitions().get(partition))
+                  .filter(Objects::nonNull)
+                  .map(PartitionProgress::checkpoint)
+                  .min(Comparator.comparing(Checkpoint::position))
+                  .ifPresent(start -> starts.put(partition, start));
+              return new Retention(starts);
+            })
+        .join();
+  }
+
+  /** Returns a view of {@code log} that cannot be read below the start set by {@link #trimLog}. */
+  public PartitionedLog restrictToRetained(PartitionedLog log) {
+    return new PartitionedLog() {
+      @Override
+      public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+        return log.appendBatch(partition, batch, timeoutMs);
+      }
+
+      @Override
+      public PartitionCursor openCursor(int partition, Checkpoint from) {
+        return new RetainedCursor(log.openCursor(partition, from), partition, from);
+      }
+    };
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    var handler = routers.getOrDefault(target.host(), new Router()).handlers.get(method.name());
+    if (handler == null) {
+      return CompletableFuture.failedFuture(new UnavailableException(target + " is down"));
+    }
+    activeCallCount.incrementAndGet();
+    try {
+      return handler
+          .apply(method.requestCodec().encoder().apply(request))
+          .thenApply(method.replyCodec().decoder());
+    } finally {
+      activeCallCount.decrementAndGet();
+    }
+  }
+
+  private <T> void putEntry(Table<T> table, String key, T value) {
+    metadata.updateEntry(table, key, _ -> value).join();
+  }
+
+  private final class RetainedCursor implements PartitionCursor {
+    private final PartitionCursor cursor;
+    private final int partition;
+    private volatile Checkpoint checkpoint;
+
+    RetainedCursor(PartitionCursor cursor, int partition, Checkpoint from) {
+      this.cursor = cursor;
+      this.partition = partition;
+      this.checkpoint = from;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readNext() {
+      if (checkpoint.position().compareTo(getLogStart(partition).position()) < 0) {
+        return CompletableFuture.failedFuture(
+            new LogMismatchException("the log was trimmed past " + checkpoint));
+      }
+      return cursor
+          .readNext()
+          .thenApply(result -> {
+            checkpoint = result.checkpoint();
+            return result;
+          });
+    }
+
+    @Override
+    public void close() {
+      cursor.close();
+    }
+  }
+}

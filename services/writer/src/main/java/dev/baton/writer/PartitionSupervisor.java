@@ -1,0 +1,196 @@
+package dev.baton.writer;
+
+import dev.baton.logclient.protocol.BatchedPoll;
+import dev.baton.logclient.protocol.HeartbeatReply;
+import dev.baton.logclient.protocol.HeartbeatRequest;
+import dev.baton.logclient.protocol.Ownership;
+import dev.baton.logclient.protocol.TailReply;
+import dev.baton.logclient.protocol.TailRequest;
+import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.node.NodeContext;
+import dev.baton.node.PartitionStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the agents of all partitions on one ingest node, and reports their status. Confined to the
+ * host's loop.
+ */
+public final class PartitionSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionSupervisor.class);
+
+  private static final int TICKS_PER_HEARTBEAT = 2;
+
+  private static final long STOP_PROGRESS_TIMEOUT_MS = 4_000;
+
+  private record Status(List<PartitionStatus> writing, List<String> problems, long idCount) {}
+
+  private final SupervisorContext host;
+  private final List<PartitionAgent> agents;
+  private final WriterEndpoints endpoints;
+  private final WindowBudget budget;
+  private final DetectorClock clock;
+  private final BatchedPoll<HeartbeatRequest, HeartbeatReply> heartbeats;
+  private final BatchedPoll<TailRequest, TailReply> standbyLookups;
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile Status status =
+      new Status(List.of(), List.of("the writers have not started"), 0);
+  private long tickCount;
+
+  private boolean isStopping;
+  private long ownedCountWhileStopping = Long.MAX_VALUE;
+  private long stopDeadlineMs;
+
+  public PartitionSupervisor(SupervisorContext host, NodeContext node) {
+    this.host = host;
+    this.agents =
+        IntStream.range(0, host.settings().totalPartitionCount())
+            .mapToObj(partition -> new PartitionAgent(host, partition))
+            .toList();
+    this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
+    this.heartbeats =
+        new BatchedPoll<>(
+            host.loop(),
+            host.transport(),
+            WriterMethods.HEARTBEAT,
+            (request, reply, sentMs) ->
+                agents.get(request.partition()).applyHeartbeat(request, reply, sentMs));
+    this.standbyLookups =
+        new BatchedPoll<>(
+            host.loop(),
+            host.transport(),
+            WriterMethods.LOOKUP,
+            (request, reply, _) -> agents.get(request.partition()).applyStandbyReply(reply));
+    this.budget = new WindowBudget(host.writers().limits().maxIdCountPerNode());
+    this.clock = new DetectorClock(host.loop().monotonicMs());
+    heartbeats.setRoundTripListener(clock::recordRoundTrip);
+    node.health().addReadinessCheck(() -> status.problems());
+    node.health().addPartitionSource(() -> status.writing());
+    Gauge.builder("baton.writer.partitions", () -> status.writing().size())
+        .description("Partitions that this node writes")
+        .register(host.meters());
+    Gauge.builder("baton.writer.deduplication.ids", () -> status.idCount())
+        .description("Batch IDs held as a writer or a standby")
+        .register(host.meters());
+    host.loop()
+        .execute(() -> {
+          endpoints.serveMethods(node);
+          runTick();
+        });
+  }
+
+  /**
+   * Completes once the partitions have moved to standbys, or none has moved for a few seconds.
+   * Thread-safe.
+   */
+  public CompletableFuture<Void> stopNode() {
+    host.loop().execute(() -> isStopping = true);
+    return stopped;
+  }
+
+  private void runTick() {
+    long nowMs = host.loop().monotonicMs();
+    long runningMs = clock.recordTick(nowMs);
+    agents.forEach(agent -> agent.advanceTime(agent.isInGracePeriod(clock) ? 0 : runningMs));
+    if (isStopping) {
+      maybeFinishStop(nowMs);
+    } else {
+      acquirePartitions();
+    }
+    if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
+      detectIsolation();
+      budget.adjustCopies(agents);
+      endpoints.setWindowLimit(budget.computeLimitPerWindow(agents));
+      sendHeartbeats();
+      publishStatus();
+    }
+    if (!stopped.isDone()) {
+      host.loop().schedule(DetectorClock.TICK_MS, this::runTick);
+    }
+  }
+
+  private void acquirePartitions() {
+    long receiveCount = agents.stream().filter(PartitionAgent::isReceiving).count();
+    for (PartitionAgent agent : agents) {
+      if (agent.isStandby()) {
+        agent.maybeAcquirePartition(receiveCount);
+        receiveCount += agent.isReceiving() ? 1 : 0;
+      }
+    }
+  }
+
+  /** A node that hears neither the controllers nor the writers of two zones is probably cut off. */
+  private void detectIsolation() {
+    List<PartitionAgent> overdue =
+        agents.stream().filter(PartitionAgent::isRouteReadOverdue).toList();
+    if (overdue.stream()
+            .map(agent -> host.getZone(agent.getOwnership().writer()))
+            .distinct()
+            .count()
+        > 1) {
+      overdue.forEach(PartitionAgent::suspectIsolation);
+    }
+  }
+
+  private void sendHeartbeats() {
+    for (PartitionAgent agent : agents) {
+      if (agent.isFollowing()) {
+        heartbeats.addRequest(agent.getOwnership().writer(), agent.createHeartbeat());
+        agent
+            .findLateStandby()
+            .ifPresent(
+                standby -> standbyLookups.addRequest(standby, new TailRequest(agent.partition())));
+      }
+    }
+    heartbeats.sendRequests();
+    standbyLookups.sendRequests();
+  }
+
+  private void publishStatus() {
+    List<PartitionStatus> statuses = new ArrayList<>();
+    for (PartitionAgent agent : agents) {
+      agent
+          .getWriting()
+          .ifPresent(writing ->
+              statuses.add(
+                  new PartitionStatus.Writing(
+                      agent.partition(),
+                      writing.state().checkpoint(),
+                      writing.state().stamp().recoveryStart(),
+                      writing.writer().getMaxAckLatencyMs())));
+    }
+    long unroutedCount =
+        agents.stream().filter(agent -> agent.getOwnership().equals(Ownership.UNKNOWN)).count();
+    status =
+        new Status(
+            statuses,
+            unroutedCount == 0
+                ? List.of()
+                : List.of(unroutedCount + " partitions have no route yet"),
+            WindowBudget.summarizeWindows(agents).getSum());
+  }
+
+  private void maybeFinishStop(long nowMs) {
+    long ownedCount = agents.stream().filter(agent -> !agent.isStandby()).count();
+    if (ownedCount < ownedCountWhileStopping) {
+      ownedCountWhileStopping = ownedCount;
+      stopDeadlineMs = nowMs + STOP_PROGRESS_TIMEOUT_MS;
+    }
+    if (ownedCount > 0 && nowMs < stopDeadlineMs) {
+      return;
+    }
+    if (ownedCount > 0) {
+      LOG.warn("No standby received {} partitions; they will be taken over", ownedCount);
+    }
+    agents.forEach(agent ->
+        agent
+            .getWriting()
+            .ifPresent(writing -> writing.writer().stopWriting("the node is stopping")));
+    stopped.complete(null);
+  }
+}

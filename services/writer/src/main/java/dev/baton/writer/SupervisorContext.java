@@ -1,0 +1,84 @@
+package dev.baton.writer;
+
+import dev.baton.common.EventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
+import dev.baton.log.route.Guard;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.log.write.AppendPacer;
+import dev.baton.log.write.WriterContext;
+import dev.baton.log.write.WriterLimits;
+import dev.baton.logclient.RemotePartitionedLog;
+import dev.baton.logclient.WriterDirectory;
+import dev.baton.logclient.protocol.WriterTransport;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/** What the parts of one ingest node's writer host share. */
+public record SupervisorContext(
+    WriterContext writers,
+    WriterTransport transport,
+    WriterDirectory directory,
+    TableCache<Placement> placements,
+    TableCache<NodeInfo> nodes,
+    ClusterSettings settings,
+    MeterRegistry meters) {
+  /** Blocks until a controller has created the cluster. */
+  public static SupervisorContext create(
+      NodeContext node,
+      EventLoop loop,
+      RandomGenerator random,
+      SegmentStores stores,
+      RemotePartitionedLog log,
+      WriterLimits limits) {
+    ClusterAccess cluster = node.cluster();
+    TableCache<LogCluster> logClusters = cluster.awaitTable(Tables.LOG_CLUSTERS);
+    return new SupervisorContext(
+        new WriterContext(
+            node.self().name(),
+            loop,
+            new AppendPacer(loop),
+            random,
+            stores,
+            log.routes(),
+            name -> createRetirementGuard(logClusters, name),
+            limits),
+        log.transport(),
+        log.directory(),
+        cluster.awaitTable(Tables.PLACEMENTS),
+        cluster.awaitTable(Tables.NODES),
+        cluster.awaitSettings(),
+        cluster.meters());
+  }
+
+  String getZone(String nodeName) {
+    return nodes.getValue(nodeName).map(NodeInfo::zone).orElse("");
+  }
+
+  EventLoop loop() {
+    return writers.loop();
+  }
+
+  String nodeName() {
+    return writers.nodeName();
+  }
+
+  private static Guard createRetirementGuard(TableCache<LogCluster> logClusters, String name) {
+    Versioned<LogCluster> entry =
+        logClusters
+            .getEntry(name)
+            .filter(logCluster -> !logCluster.value().retired())
+            .orElseThrow(() ->
+                new UnavailableException(
+                    "log cluster \"" + name + "\" is retired or not registered"));
+    return new Guard(Tables.LOG_CLUSTERS.name(), name, entry.version());
+  }
+}
