@@ -2,7 +2,8 @@ package dev.baton.cli.console;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.transport.http.HttpException;
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
 import java.io.IOException;
@@ -46,7 +47,8 @@ public final class WebConsole {
         request -> {
           String name = request.pathParameter("name");
           if (!ASSET_NAME.matcher(name).matches() || WebConsole.class.getResource(name) == null) {
-            throw new HttpException(404, "the console has no file \"" + name + "\"");
+            throw new BatonException(
+                ErrorCode.NOT_FOUND, "the console has no file \"" + name + "\"");
           }
           return loadResource(name);
         });

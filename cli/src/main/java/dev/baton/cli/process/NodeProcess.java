@@ -6,8 +6,11 @@ import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeFiles;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.NodeThreads;
+import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Endpoint;
+import dev.baton.common.ErrorCode;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
@@ -15,10 +18,10 @@ import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterConnection;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.node.NodeStatus;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
@@ -120,8 +123,22 @@ public final class NodeProcess {
             "zone",
             node.self().zone())
         .register(meters);
+    for (NodeCondition.Kind kind : NodeCondition.Kind.values()) {
+      Gauge.builder(
+              "baton.node.conditions",
+              () ->
+                  health.listConditions().stream()
+                      .filter(condition -> condition.kind() == kind)
+                      .count())
+          .description("Faults of each kind that the node reports; baton status lists them")
+          .tag("kind", kind.name().toLowerCase(Locale.ROOT))
+          .register(meters);
+    }
+    FeatureGate features = node.cluster().watchFeatures();
     node.rpc()
-        .addMethod(NodeStatus.METHOD, _ -> CompletableFuture.completedFuture(health.getStatus()));
+        .addMethod(
+            NodeStatus.METHOD,
+            _ -> CompletableFuture.completedFuture(health.getStatus().restrictTo(features)));
     node.http()
         .addRoute(
             "GET",
@@ -143,7 +160,9 @@ public final class NodeProcess {
     boolean isLocalCluster =
         configuration.bindHost() == null && !configuration.topology().clientTls();
     if (!isAuthorized && !isLocalCluster) {
-      throw new HttpException(401, "send the cluster's metrics_token in \"Authorization: Bearer\"");
+      throw new BatonException(
+          ErrorCode.UNAUTHENTICATED,
+          "send the cluster's metrics_token in \"Authorization: Bearer\"");
     }
     return HttpResponse.of(
         200, "text/plain; version=0.0.4; charset=utf-8", meters.scrape().getBytes(UTF_8));

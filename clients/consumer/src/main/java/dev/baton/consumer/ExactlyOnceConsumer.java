@@ -113,6 +113,6 @@ public final class ExactlyOnceConsumer {
 
   private static Optional<Environment> findEnvironment(
       TableCache<Environment> environments, LoggedBatch logged) {
-    return environments.getValue(Integer.toString(logged.batch().environmentId()));
+    return environments.getValue(logged.batch().environmentId());
   }
 }

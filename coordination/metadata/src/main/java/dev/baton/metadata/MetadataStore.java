@@ -17,6 +17,10 @@ import java.util.function.Function;
 public interface MetadataStore {
   <T> CompletableFuture<Optional<Versioned<T>>> readEntry(Table<T> table, String key);
 
+  default <T> CompletableFuture<Optional<Versioned<T>>> readEntry(Table<T> table, int key) {
+    return readEntry(table, Table.formatKey(key));
+  }
+
   /** Reads the entries of {@code keys}, in their order. Together they are not a snapshot. */
   default <T> CompletableFuture<List<Optional<Versioned<T>>>> readEntries(
       Table<T> table, List<String> keys) {

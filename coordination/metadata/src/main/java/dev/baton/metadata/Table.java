@@ -17,6 +17,15 @@ public record Table<T>(String name, Class<T> valueType, int bucketCount) {
     return new Change.Put(this, key, expectedVersion, Json.toBytes(value));
   }
 
+  public Change put(int key, T value, long expectedVersion) {
+    return put(formatKey(key), value, expectedVersion);
+  }
+
+  /** Returns the key of the entry of a partition or an environment. */
+  public static String formatKey(int number) {
+    return String.valueOf(number);
+  }
+
   /** Deletes the entry if it has {@code expectedVersion}. */
   public Change delete(String key, long expectedVersion) {
     return new Change.Delete(this, key, expectedVersion);

@@ -23,8 +23,16 @@ public final class TableCache<T> {
     return Optional.ofNullable(entries.get(key));
   }
 
+  public Optional<Versioned<T>> getEntry(int key) {
+    return getEntry(Table.formatKey(key));
+  }
+
   public Optional<T> getValue(String key) {
     return getEntry(key).map(Versioned::value);
+  }
+
+  public Optional<T> getValue(int key) {
+    return getValue(Table.formatKey(key));
   }
 
   /** Returns a copy of all values, ordered by key as text. */

@@ -2,6 +2,7 @@ package dev.baton.node;
 
 import dev.baton.common.Cancellable;
 import dev.baton.common.ClusterCredentials;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
@@ -11,6 +12,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * How a process, whether a node or a user's consumer, reaches the cluster.
@@ -26,6 +28,19 @@ public record ClusterAccess(
   /** Blocks until the cache of {@code table} has loaded. */
   public <T> TableCache<T> awaitTable(Table<T> table) {
     return Futures.awaitResult(metadata.watchTable(table));
+  }
+
+  /** Returns a gate that follows the feature level. It is at level 1 until the settings load. */
+  public FeatureGate watchFeatures() {
+    CompletableFuture<TableCache<ClusterSettings>> cache = metadata.watchTable(Tables.SETTINGS);
+    return () ->
+        cache.state() == Future.State.SUCCESS
+            ? cache
+                .resultNow()
+                .getValue(Tables.SINGLETON_KEY)
+                .map(ClusterSettings::resolveFeatureLevel)
+                .orElse(FeatureGate.INITIAL_LEVEL)
+            : FeatureGate.INITIAL_LEVEL;
   }
 
   /** Blocks until a controller has created the cluster. */

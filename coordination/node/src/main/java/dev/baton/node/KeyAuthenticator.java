@@ -1,12 +1,13 @@
 package dev.baton.node;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Secrets;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.RequestHead;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
@@ -57,8 +58,8 @@ public final class KeyAuthenticator {
     Environment environment =
         key == null ? null : environmentsByKey.get(new ApiKey(kind, Secrets.hashSecret(key)));
     if (environment == null) {
-      throw new HttpException(
-          401,
+      throw new BatonException(
+          ErrorCode.UNAUTHENTICATED,
           "%s key: send the environment's %s_key in \"Authorization: Bearer\" or X-Honeycomb-Team"
               .formatted(
                   key == null ? "missing" : "unknown", kind.name().toLowerCase(Locale.ROOT)));

@@ -12,6 +12,7 @@ public final class NodeHealth {
   private final List<Supplier<List<String>>> checks = new CopyOnWriteArrayList<>();
   private final List<Supplier<List<PartitionStatus>>> partitionSources =
       new CopyOnWriteArrayList<>();
+  private final List<Supplier<List<NodeCondition>>> conditionSources = new CopyOnWriteArrayList<>();
   private volatile NodeStatus.Phase phase = NodeStatus.Phase.STARTING;
 
   /** Adds a non-blocking check that returns the reasons why the node is not ready. */
@@ -36,13 +37,25 @@ public final class NodeHealth {
     partitionSources.add(source);
   }
 
+  /** Adds a non-blocking source of faults for the cluster's status, metrics and alerts. */
+  public void addConditionSource(Supplier<List<NodeCondition>> source) {
+    conditionSources.add(source);
+  }
+
+  public List<NodeCondition> listConditions() {
+    return conditionSources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
   public void setPhase(NodeStatus.Phase phase) {
     this.phase = phase;
   }
 
   public NodeStatus getStatus() {
     return new NodeStatus(
-        phase, checks.stream().flatMap(check -> check.get().stream()).toList(), listPartitions());
+        phase,
+        checks.stream().flatMap(check -> check.get().stream()).toList(),
+        listPartitions(),
+        listConditions());
   }
 
   private List<PartitionStatus> listPartitions() {

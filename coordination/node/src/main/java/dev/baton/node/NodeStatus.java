@@ -1,5 +1,10 @@
 package dev.baton.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
 
@@ -8,7 +13,12 @@ import java.util.List;
  *
  * @param problems the reasons why a running node is not ready
  */
-public record NodeStatus(Phase phase, List<String> problems, List<PartitionStatus> partitions) {
+public record NodeStatus(
+    Phase phase,
+    List<String> problems,
+    List<PartitionStatus> partitions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeCondition> conditions) {
   /** Served by every node. The request is the caller's name. */
   public static final RpcMethod<String, NodeStatus> METHOD =
       RpcMethod.ofJson("node.status", String.class, NodeStatus.class);
@@ -18,6 +28,17 @@ public record NodeStatus(Phase phase, List<String> problems, List<PartitionStatu
     STARTING,
     RUNNING,
     STOPPING
+  }
+
+  public NodeStatus(Phase phase, List<String> problems, List<PartitionStatus> partitions) {
+    this(phase, problems, partitions, List.of());
+  }
+
+  /** Returns the part of this status that every controller can read. */
+  public NodeStatus restrictTo(FeatureGate features) {
+    return features.isEnabled(Feature.NODE_CONDITIONS)
+        ? this
+        : new NodeStatus(phase, problems, partitions);
   }
 
   public boolean isReady() {

@@ -48,11 +48,7 @@ public final class CallerRunsLoop implements EventLoop {
 
   private void runTasks() {
     for (int i = 0; i < MAX_TASKS_PER_CALLER; i++) {
-      try {
-        tasks.remove().run();
-      } catch (Throwable failure) {
-        FatalErrors.haltProcess(failure);
-      }
+      FatalErrors.runOrHalt(tasks.remove());
       if (taskCount.decrementAndGet() == 0) {
         return;
       }

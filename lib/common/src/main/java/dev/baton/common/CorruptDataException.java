@@ -1,12 +1,12 @@
 package dev.baton.common;
 
-/** Stored or transferred bytes fail their checksum, or have an unknown format or version. */
-public class CorruptDataException extends RuntimeException {
+/** Stored or transferred bytes fail their checksum, or are malformed. */
+public class CorruptDataException extends BatonException {
   public CorruptDataException(String message) {
-    super(message);
+    super(ErrorCode.CORRUPT_DATA, message);
   }
 
   public CorruptDataException(String message, Throwable cause) {
-    super(message, cause);
+    super(ErrorCode.CORRUPT_DATA, message, cause);
   }
 }

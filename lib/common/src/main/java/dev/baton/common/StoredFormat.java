@@ -26,7 +26,10 @@ public record StoredFormat(String magic, int version) {
     return stored;
   }
 
-  /** Returns the payload, or throws {@link CorruptDataException} that names {@code source}. */
+  /**
+   * Returns the payload of this or an earlier version. Otherwise throws {@link
+   * CorruptDataException} or {@link UnsupportedVersionException}, which name {@code source}.
+   */
   public byte[] unwrapPayload(byte[] stored, String source) {
     int payloadEnd = stored.length - Integer.BYTES;
     if (payloadEnd < HEADER_BYTES || !new String(stored, 0, MAGIC_BYTES, UTF_8).equals(magic)) {
@@ -36,13 +39,15 @@ public record StoredFormat(String magic, int version) {
     if (buffer.getInt(payloadEnd) != computeChecksum(stored)) {
       throw new CorruptDataException(source + " fails its checksum");
     }
-    int storedVersion = buffer.getShort(MAGIC_BYTES);
-    if (storedVersion != version) {
-      throw new CorruptDataException(
-          "%s has %s version %d; this release reads version %d"
-              .formatted(source, magic, storedVersion, version));
+    if (readVersion(stored) > version) {
+      throw new UnsupportedVersionException(source, magic + " version " + readVersion(stored));
     }
     return Arrays.copyOfRange(stored, HEADER_BYTES, payloadEnd);
+  }
+
+  /** Returns the version of an envelope that {@link #unwrapPayload} accepts. */
+  public static int readVersion(byte[] stored) {
+    return Short.toUnsignedInt(ByteBuffer.wrap(stored).getShort(MAGIC_BYTES));
   }
 
   private static int computeChecksum(byte[] stored) {

@@ -1,5 +1,6 @@
 package dev.baton.transport;
 
+import dev.baton.common.ExecutorEventLoop;
 import dev.baton.common.Service;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -49,7 +50,7 @@ public final class NetworkThreads implements Service {
 
   /** Returns one of the threads as a loop for protocol classes, which must not block. */
   public dev.baton.common.EventLoop selectProtocolLoop() {
-    return new NetworkEventLoop(group.next());
+    return new ExecutorEventLoop(group.next());
   }
 
   /** Returns the threads in turn. */

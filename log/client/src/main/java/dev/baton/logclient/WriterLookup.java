@@ -78,7 +78,7 @@ final class WriterLookup {
 
   private List<String> listStandbys(int partition) {
     String writer = directory.getOwnership(partition).writer();
-    return placements.getValue(Integer.toString(partition)).stream()
+    return placements.getValue(partition).stream()
         .flatMap(placement -> placement.writers().stream())
         .filter(node -> !node.equals(writer))
         .toList();

@@ -1,6 +1,7 @@
 package dev.baton.controller;
 
 import dev.baton.common.Futures;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.TableCache;

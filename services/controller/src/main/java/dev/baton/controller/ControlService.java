@@ -1,5 +1,6 @@
 package dev.baton.controller;
 
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.Versioned;

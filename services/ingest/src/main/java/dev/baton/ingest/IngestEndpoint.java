@@ -1,5 +1,7 @@
 package dev.baton.ingest;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.ingest.admission.AppendWindows;
@@ -19,7 +21,6 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.transport.http.BodyReceiver;
 import dev.baton.transport.http.HttpErrors;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import dev.baton.transport.http.StreamingHandler;
@@ -82,12 +83,12 @@ final class IngestEndpoint implements StreamingHandler {
   }
 
   private HttpResponse createRefusal(RequestHead head, Throwable failure) {
-    HttpException error =
+    BatonException error =
         Futures.unwrapCause(failure) instanceof SizeLimitException tooLarge
-            ? new HttpException(413, String.valueOf(tooLarge.getMessage()))
+            ? new BatonException(ErrorCode.TOO_LARGE, String.valueOf(tooLarge.getMessage()))
             : HttpErrors.classifyFailure(failure);
-    metrics.recordRefusal(error.status());
-    if (!HttpErrors.isRetryable(error.status())) {
+    metrics.recordRefusal(HttpErrors.toStatus(error));
+    if (!HttpErrors.isRetryable(error)) {
       return protocol.createFailure(head, error, 0);
     }
     int retryAfterSeconds =

@@ -1,11 +1,11 @@
 package dev.baton.ingest;
 
+import dev.baton.common.BatonException;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EventSink;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.protocol.EventsProtocol;
 import dev.baton.ingest.protocol.Protocol;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ final class SlowProtocol implements Protocol {
   }
 
   @Override
-  public HttpResponse createFailure(RequestHead head, HttpException error, int retryAfterSeconds) {
+  public HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds) {
     return EventsProtocol.BATCH.createFailure(head, error, retryAfterSeconds);
   }
 }

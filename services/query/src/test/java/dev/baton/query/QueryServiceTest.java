@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.BatonException;
 import dev.baton.common.Conditions;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.query.limits.QueryAdmission;
-import dev.baton.transport.http.HttpException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -108,7 +109,8 @@ final class QueryServiceTest {
     cluster.queryKey = "unknown";
     assertThatThrownBy(() -> countEvents(""))
         .isInstanceOfSatisfying(
-            HttpException.class, error -> assertThat(error.status()).isEqualTo(401));
+            BatonException.class,
+            error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAUTHENTICATED));
   }
 
   @Test
@@ -237,7 +239,7 @@ final class QueryServiceTest {
             .toList();
     assertThatThrownBy(() -> admission.admitQuery(1))
         .isInstanceOfSatisfying(
-            HttpException.class, error -> assertThat(error.status()).isEqualTo(429));
+            BatonException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.THROTTLED));
     admission.admitQuery(2).close();
     slots.getFirst().close();
     admission.admitQuery(1).close();

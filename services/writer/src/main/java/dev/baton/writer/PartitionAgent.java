@@ -137,10 +137,7 @@ final class PartitionAgent {
    */
   void advanceTime(long runningMs) {
     policy.setCandidates(
-        host.placements()
-            .getValue(Integer.toString(partition))
-            .map(Placement::writers)
-            .orElse(List.of()));
+        host.placements().getValue(partition).map(Placement::writers).orElse(List.of()));
     policy.setWriter(getOwnership().writer());
     policy.advanceTime(runningMs);
     if (phase instanceof Writing writing

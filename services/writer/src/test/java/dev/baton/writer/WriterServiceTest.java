@@ -103,7 +103,7 @@ class WriterServiceTest {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       changes.add(
           Tables.PLACEMENTS.put(
-              Integer.toString(partition),
+              partition,
               new Placement(partition, List.of("ingest-1", "ingest-2"), List.of(), List.of()),
               Versioned.ABSENT));
     }

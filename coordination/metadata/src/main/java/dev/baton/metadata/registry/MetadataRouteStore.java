@@ -25,19 +25,19 @@ public final class MetadataRouteStore implements RouteStore {
 
   @Override
   public CompletableFuture<Optional<Versioned<Route>>> readRoute(int partition) {
-    return metadata.readEntry(Tables.ROUTES, Integer.toString(partition));
+    return metadata.readEntry(Tables.ROUTES, partition);
   }
 
   @Override
   public Optional<Versioned<Route>> getCachedRoute(int partition) {
-    return cache.getEntry(Integer.toString(partition));
+    return cache.getEntry(partition);
   }
 
   @Override
   public CompletableFuture<Long> compareAndSet(
       Route route, long expectedVersion, List<Guard> guards) {
     List<Change> changes = new ArrayList<>();
-    changes.add(Tables.ROUTES.put(Integer.toString(route.partition()), route, expectedVersion));
+    changes.add(Tables.ROUTES.put(route.partition(), route, expectedVersion));
     for (Guard guard : guards) {
       changes.add(new Table<>(guard.table(), Object.class, 0).check(guard.key(), guard.version()));
     }

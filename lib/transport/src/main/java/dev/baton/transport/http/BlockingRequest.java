@@ -1,5 +1,7 @@
 package dev.baton.transport.http;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -53,7 +55,8 @@ final class BlockingRequest implements BodyReceiver {
   @Override
   public void onData(ByteBuffer chunk) {
     if (body.size() + chunk.remaining() > MAX_BODY_BYTES) {
-      throw new HttpException(413, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+      throw new BatonException(
+          ErrorCode.TOO_LARGE, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
     }
     reserveMemory(chunk.remaining());
     byte[] bytes = new byte[chunk.remaining()];

@@ -1,5 +1,7 @@
 package dev.baton.transport.http;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.transport.ConnectionErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -87,8 +89,8 @@ final class Exchange {
       return true;
     }
     sendFailure(
-        new HttpException(
-            408,
+        new BatonException(
+            ErrorCode.REQUEST_TIMEOUT,
             "only %d bytes of the request body arrived in %d ms"
                 .formatted(progressBytes, timeouts.tickMs())));
     return false;

@@ -2,6 +2,7 @@ package dev.baton.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.common.BatonException;
 import java.util.HexFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +36,14 @@ public final class GrpcResponses {
   }
 
   /** Returns a trailers-only response, in which the status travels in the headers. */
-  public static HttpResponse createErrorReply(HttpException error) {
+  public static HttpResponse createErrorReply(BatonException error) {
     return new HttpResponse(
         200,
         Map.of(
             "content-type",
             CONTENT_TYPE,
             "grpc-status",
-            Integer.toString(toGrpcCode(error.status())),
+            Integer.toString(toGrpcCode(HttpErrors.toStatus(error))),
             "grpc-message",
             encodeMessage(String.valueOf(error.getMessage()))),
         new byte[0]);

@@ -1,5 +1,7 @@
 package dev.baton.transport.http;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.transport.ConnectionErrors;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -129,8 +131,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     if (message.decoderResult().isFailure()) {
       isKeepAlive = false;
       current.sendFailure(
-          new HttpException(
-              400, "malformed HTTP request: " + message.decoderResult().cause().getMessage()));
+          new BatonException(
+              ErrorCode.INVALID_INPUT,
+              "malformed HTTP request: " + message.decoderResult().cause().getMessage()));
       closeAfterFlush(context);
     } else if (message instanceof HttpRequest head) {
       startRequest(context, current, head);

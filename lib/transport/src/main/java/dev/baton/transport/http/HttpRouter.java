@@ -8,9 +8,7 @@ public interface HttpRouter {
    * Routes {@code method} on {@code pathPattern}, such as {@code /1/slos/{dataset}/{id}}, to a
    * handler that runs on a virtual thread and may block. Bodies are limited to 4 MiB.
    *
-   * <p>Exceptions become {@code {"error": message}}: {@link HttpException} has its own status,
-   * {@code InvalidInputException} is 400, {@code ConflictException} is 409, and {@code
-   * UnavailableException} is 503 with {@code Retry-After}.
+   * <p>{@link HttpErrors} turns exceptions into replies.
    */
   void addRoute(String method, String pathPattern, Function<HttpRequest, HttpResponse> handler);
 

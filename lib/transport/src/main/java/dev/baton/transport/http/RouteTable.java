@@ -2,6 +2,8 @@ package dev.baton.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.InvalidInputException;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
@@ -123,17 +125,21 @@ final class RouteTable {
             .distinct()
             .sorted()
             .collect(Collectors.joining(", "));
-    HttpException error;
+    BatonException error;
     if (!hasAllRoutes) {
-      error = new HttpException(503, "the node is starting");
+      error = new BatonException(ErrorCode.UNAVAILABLE, "the node is starting");
     } else if (allowed.isEmpty()) {
-      error = new HttpException(404, "this node does not serve the path \"" + path + "\"");
+      error =
+          new BatonException(
+              ErrorCode.NOT_FOUND, "this node does not serve the path \"" + path + "\"");
     } else {
       error =
-          new HttpException(405, "path \"%s\" takes %s, not %s".formatted(path, allowed, method));
+          new BatonException(
+              ErrorCode.METHOD_NOT_ALLOWED,
+              "path \"%s\" takes %s, not %s".formatted(path, allowed, method));
     }
     HttpResponse response = HttpErrors.toResponse(error, head.header("content-type"));
-    return error.status() == 405 ? response.withHeader("allow", allowed) : response;
+    return HttpErrors.toStatus(error) == 405 ? response.withHeader("allow", allowed) : response;
   }
 
   /** Trailing slashes are ignored. */

@@ -6,6 +6,7 @@ import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.security.PeerSecurity;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.EventLoop;
+import dev.baton.common.ExecutorEventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.Json;
 import dev.baton.common.Service;
@@ -13,7 +14,6 @@ import dev.baton.common.UnavailableException;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.node.ClusterAccess;
-import dev.baton.transport.NetworkEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -169,7 +169,7 @@ public final class BookieConnections implements Service {
 
   /** Returns one of the threads that run the connections and the ledgers' callbacks. */
   EventLoop getLoop() {
-    return new NetworkEventLoop(threads.next());
+    return new ExecutorEventLoop(threads.next());
   }
 
   BookKeeper getClient() {

@@ -26,7 +26,7 @@ public final class SegmentTable {
 
   public CompletableFuture<PartitionSegments> readPartition(int partition) {
     return store
-        .readEntry(table, Integer.toString(partition))
+        .readEntry(table, partition)
         .thenApply(entry -> entry.map(Versioned::value).orElse(PartitionSegments.EMPTY));
   }
 
@@ -46,7 +46,7 @@ public final class SegmentTable {
     return store
         .updateEntry(
             table,
-            Integer.toString(partition),
+            Table.formatKey(partition),
             segments -> update.apply(segments.orElse(PartitionSegments.EMPTY)))
         .thenApply(Versioned::value);
   }

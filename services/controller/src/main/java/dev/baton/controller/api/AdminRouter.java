@@ -1,8 +1,9 @@
 package dev.baton.controller.api;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Secrets;
 import dev.baton.node.KeyAuthenticator;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
@@ -27,8 +28,8 @@ public final class AdminRouter {
         request -> {
           String token = KeyAuthenticator.findBearerToken(request);
           if (token == null || !Secrets.isSameSecret(Secrets.hashSecret(token), adminTokenHash)) {
-            throw new HttpException(
-                401,
+            throw new BatonException(
+                ErrorCode.UNAUTHENTICATED,
                 (token == null ? "missing" : "unknown")
                     + " token: send the admin token in \"Authorization: Bearer\"");
           }

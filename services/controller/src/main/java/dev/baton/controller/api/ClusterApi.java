@@ -1,6 +1,8 @@
 package dev.baton.controller.api;
 
+import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.controller.audit.AuditReport;
@@ -18,7 +20,6 @@ import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.transport.http.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public final class ClusterApi {
                 ? name
                 : ConsumerProgress.formatKey(ConsumerProgress.Kind.USER, name));
     if (entry == null) {
-      throw new HttpException(404, "consumer \"" + name + "\" is not registered");
+      throw new BatonException(ErrorCode.NOT_FOUND, "consumer \"" + name + "\" is not registered");
     }
     if (entry.value().kind() != ConsumerProgress.Kind.USER) {
       throw new ConflictException(
@@ -102,7 +103,7 @@ public final class ClusterApi {
     NodeObservation node = snapshot.nodes().get(name);
     Versioned<NodeInfo> entry = Futures.awaitResult(metadata.readTable(Tables.NODES)).get(name);
     if (node == null || entry == null) {
-      throw new HttpException(404, "node \"" + name + "\" is not registered");
+      throw new BatonException(ErrorCode.NOT_FOUND, "node \"" + name + "\" is not registered");
     }
     if (!node.isDown()) {
       throw new ConflictException("node \"" + name + "\" is running; stop it first");
@@ -134,7 +135,7 @@ public final class ClusterApi {
     List<String> replicas =
         placement.replicas().stream().filter(replica -> !replica.equals(node)).toList();
     return Tables.PLACEMENTS.put(
-        Integer.toString(partition),
+        partition,
         new Placement(partition, placement.writers(), replicas, placement.jobNodes()),
         entry.version());
   }

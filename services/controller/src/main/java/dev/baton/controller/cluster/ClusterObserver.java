@@ -2,6 +2,7 @@ package dev.baton.controller.cluster;
 
 import dev.baton.common.Versioned;
 import dev.baton.log.route.Route;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -53,7 +54,7 @@ public final class ClusterObserver {
     SortedMap<Integer, Route> routesByPartition = new TreeMap<>();
     SortedMap<Integer, Versioned<Placement>> placementsByPartition = new TreeMap<>();
     for (int partition = 0; partition < settings.totalPartitionCount(); partition++) {
-      String key = Integer.toString(partition);
+      String key = Table.formatKey(partition);
       routes.getValue(key).ifPresent(route -> routesByPartition.put(route.partition(), route));
       placements
           .getEntry(key)

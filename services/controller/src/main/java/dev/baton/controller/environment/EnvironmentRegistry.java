@@ -1,6 +1,8 @@
 package dev.baton.controller.environment;
 
+import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Polling;
@@ -15,7 +17,6 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.transport.http.HttpException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -137,8 +138,9 @@ public final class EnvironmentRegistry {
             name,
             keys -> {
               if (!keys.removeIf(key -> EnvironmentView.getKeyId(key).equalsIgnoreCase(keyId))) {
-                throw new HttpException(
-                    404, "environment \"%s\" has no key with id \"%s\"".formatted(name, keyId));
+                throw new BatonException(
+                    ErrorCode.NOT_FOUND,
+                    "environment \"%s\" has no key with id \"%s\"".formatted(name, keyId));
               }
             }),
         Map.of());
@@ -175,7 +177,7 @@ public final class EnvironmentRegistry {
                     .toList());
         environment.partitions().forEach(partition -> loads[partition]++);
         views.add(EnvironmentView.of(environment, secrets));
-        changes.add(Tables.ENVIRONMENTS.put(Integer.toString(id), environment, Versioned.ABSENT));
+        changes.add(Tables.ENVIRONMENTS.put(id, environment, Versioned.ABSENT));
       }
       Change advanceCounter = COUNTER.put(Tables.SINGLETON_KEY, new Counter(id), counter.version());
       try {
@@ -230,9 +232,9 @@ public final class EnvironmentRegistry {
     synchronizeCache();
     Environment environment = environmentsByName.get(name);
     if (environment == null) {
-      throw new HttpException(404, "environment \"" + name + "\" does not exist");
+      throw new BatonException(ErrorCode.NOT_FOUND, "environment \"" + name + "\" does not exist");
     }
-    return Integer.toString(environment.id());
+    return Table.formatKey(environment.id());
   }
 
   /** Reads the counter, and waits until the cache has every environment that it counts. */

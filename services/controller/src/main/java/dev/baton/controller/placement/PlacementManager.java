@@ -7,6 +7,7 @@ import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.log.route.Route;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.PartitionProgress;
@@ -113,9 +114,7 @@ public final class PlacementManager {
         Versioned<Placement> entry = snapshot.placements().get(partition);
         changes.add(
             Tables.PLACEMENTS.put(
-                Integer.toString(partition),
-                planned,
-                entry == null ? Versioned.ABSENT : entry.version()));
+                partition, planned, entry == null ? Versioned.ABSENT : entry.version()));
       }
     }
     if (changes.isEmpty()) {
@@ -270,7 +269,7 @@ public final class PlacementManager {
       retained.remove(placement.value().partition());
       changes.add(
           Tables.PLACEMENTS.check(
-              Integer.toString(placement.value().partition()), placement.version()));
+              Table.formatKey(placement.value().partition()), placement.version()));
     }
     changes.add(
         Tables.CONSUMERS.put(

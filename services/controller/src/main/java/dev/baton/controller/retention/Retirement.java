@@ -2,7 +2,9 @@ package dev.baton.controller.retention;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.Polling;
 import dev.baton.common.Versioned;
@@ -17,7 +19,6 @@ import dev.baton.log.route.Segment;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.transport.http.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,8 @@ public final class Retirement {
     Versioned<LogCluster> entry =
         Futures.awaitResult(metadata.readTable(Tables.LOG_CLUSTERS)).get(name);
     if (entry == null) {
-      throw new HttpException(404, "log cluster \"" + name + "\" is not registered");
+      throw new BatonException(
+          ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
     }
     LogCluster logCluster = entry.value();
     if (logCluster.retired()) {

@@ -8,6 +8,7 @@ import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.Tables;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class SegmentRemover {
    */
   CompletableFuture<List<Segment>> dropSegments(
       int partition, int epoch, List<ConsumerProgress> consumers) {
-    String key = Integer.toString(partition);
+    String key = Table.formatKey(partition);
     return metadata
         .readEntry(AuditArchive.TABLE, key)
         .thenCompose(archive ->
@@ -82,7 +83,7 @@ public final class SegmentRemover {
     if (dropped.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    String key = Integer.toString(route.partition());
+    String key = Table.formatKey(route.partition());
     Route shortened =
         new Route(
             route.partition(),

@@ -3,6 +3,7 @@ package dev.baton.controller.status;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ public record NodeView(
     String url,
     @Nullable String logCluster,
     State state,
-    List<String> problems) {
+    List<String> problems,
+    List<NodeCondition> conditions) {
   /** A node's phase and readiness. */
   public enum State {
     STARTING,
@@ -44,6 +46,7 @@ public record NodeView(
         info.url(),
         info.logCluster(),
         state,
-        status.problems());
+        status.problems(),
+        status.conditions());
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.controller.switching.Switch;
 import dev.baton.controller.switching.SwitchHistory;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.node.NodeCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 /** Builds the list of what is wrong with a cluster. */
 final class ProblemList {
   private static final long SLOW_ACK_MS = 1_000;
+  private static final int MAX_CONDITIONS_PER_NODE = 3;
 
   private final List<String> problems = new ArrayList<>();
 
@@ -74,6 +76,16 @@ final class ProblemList {
                     node.zone(),
                     node.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
                     node.problems().isEmpty() ? "" : ": " + node.problems().getFirst()));
+      }
+      List<NodeCondition> conditions = node.conditions();
+      conditions.stream()
+          .limit(MAX_CONDITIONS_PER_NODE)
+          .forEach(
+              condition -> problems.add("node %s: %s".formatted(node.name(), condition.message())));
+      if (conditions.size() > MAX_CONDITIONS_PER_NODE) {
+        problems.add(
+            "node %s reports %d more faults"
+                .formatted(node.name(), conditions.size() - MAX_CONDITIONS_PER_NODE));
       }
     }
     return this;

@@ -1,11 +1,12 @@
 package dev.baton.controller.switching;
 
+import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.transport.http.HttpException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +44,8 @@ public record SwitchHistory(List<Switch> switches) {
     return switches.stream()
         .filter(candidate -> candidate.id().equals(id))
         .findFirst()
-        .orElseThrow(() -> new HttpException(404, "switch \"" + id + "\" does not exist"));
+        .orElseThrow(
+            () -> new BatonException(ErrorCode.NOT_FOUND, "switch \"" + id + "\" does not exist"));
   }
 
   void requireAllFinished() {

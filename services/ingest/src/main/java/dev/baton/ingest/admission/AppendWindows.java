@@ -2,12 +2,13 @@ package dev.baton.ingest.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
-import dev.baton.transport.http.HttpException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,8 +57,8 @@ public final class AppendWindows {
             isAdmitted
                 ? sendBatch(key, batch, deadlineMs - ThreadEventLoop.readMonotonicMs())
                 : CompletableFuture.failedFuture(
-                    new HttpException(
-                        429,
+                    new BatonException(
+                        ErrorCode.THROTTLED,
                         "the environment sends more than partition " + partition + " confirms")));
   }
 

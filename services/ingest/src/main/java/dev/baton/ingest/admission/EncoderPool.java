@@ -1,5 +1,7 @@
 package dev.baton.ingest.admission;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -7,7 +9,6 @@ import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.SizeLimitException;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.log.Batch;
-import dev.baton.transport.http.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -157,8 +158,9 @@ public final class EncoderPool implements Service {
     return task == null ? 0 : ThreadEventLoop.readMonotonicMs() - task.enqueuedAtMs();
   }
 
-  private static HttpException createOverloadError(long delayMs) {
-    return new HttpException(
-        429, "the environment's requests have waited " + delayMs + " ms for this node's CPU");
+  private static BatonException createOverloadError(long delayMs) {
+    return new BatonException(
+        ErrorCode.THROTTLED,
+        "the environment's requests have waited " + delayMs + " ms for this node's CPU");
   }
 }

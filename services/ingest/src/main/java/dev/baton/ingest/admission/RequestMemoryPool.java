@@ -1,6 +1,7 @@
 package dev.baton.ingest.admission;
 
-import dev.baton.transport.http.HttpException;
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,10 +34,12 @@ public final class RequestMemoryPool {
         bytesByEnvironment.getOrDefault(reservation.environmentId, 0L) - reservation.sizeBytes;
     if (growthBytes > 0 && otherBytes > capacityBytes - usedBytes - growthBytes) {
       throw otherBytes > 0
-          ? new HttpException(
-              429,
+          ? new BatonException(
+              ErrorCode.THROTTLED,
               "the environment has " + otherBytes + " bytes of requests in progress on this node")
-          : new HttpException(503, "the node has " + usedBytes + " bytes of requests in progress");
+          : new BatonException(
+              ErrorCode.UNAVAILABLE,
+              "the node has " + usedBytes + " bytes of requests in progress");
     }
     usedBytes += growthBytes;
     reservation.sizeBytes = sizeBytes;
@@ -56,7 +59,7 @@ public final class RequestMemoryPool {
       this.environmentId = environmentId;
     }
 
-    /** Sets the size, or throws a retryable {@link HttpException} and keeps the previous one. */
+    /** Sets the size, or throws a retryable {@link BatonException} and keeps the previous one. */
     public void resizeTo(long newSizeBytes) {
       resizeReservation(this, newSizeBytes);
     }

@@ -1,6 +1,7 @@
 package dev.baton.ingest.decode;
 
-import dev.baton.transport.http.HttpException;
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.transport.http.RequestHead;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,8 +26,9 @@ public enum Compression {
       case "gzip", "x-gzip" -> GZIP;
       case "zstd" -> ZSTD;
       default ->
-          throw new HttpException(
-              415, "%s \"%s\" is not gzip, zstd or identity".formatted(headerName, value));
+          throw new BatonException(
+              ErrorCode.UNSUPPORTED_ENCODING,
+              "%s \"%s\" is not gzip, zstd or identity".formatted(headerName, value));
     };
   }
 

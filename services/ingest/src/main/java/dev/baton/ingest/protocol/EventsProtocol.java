@@ -2,11 +2,12 @@ package dev.baton.ingest.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.events.EventsDecoder;
 import dev.baton.ingest.events.MessagePackDecoder;
 import dev.baton.transport.http.HttpErrors;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.util.Objects;
@@ -44,14 +45,15 @@ public enum EventsProtocol implements Protocol {
   public HttpResponse createSuccess(RequestHead head, int eventCount) {
     if (eventCount == 0 && readHeader(head, "user-agent").startsWith("Vector/")) {
       // Vector's health check posts an empty batch, and passes only on 400.
-      return HttpErrors.toJsonResponse(new HttpException(400, "the batch has no events"));
+      return HttpErrors.toJsonResponse(
+          new BatonException(ErrorCode.INVALID_INPUT, "the batch has no events"));
     }
     return HttpResponse.of(
         200, "application/json", this == BATCH ? encodeStatuses(eventCount) : "{}".getBytes(UTF_8));
   }
 
   @Override
-  public HttpResponse createFailure(RequestHead head, HttpException error, int retryAfterSeconds) {
+  public HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds) {
     return HttpErrors.toJsonResponse(error);
   }
 

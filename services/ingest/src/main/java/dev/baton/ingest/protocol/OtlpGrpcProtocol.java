@@ -2,6 +2,8 @@ package dev.baton.ingest.protocol;
 
 import static dev.baton.transport.http.GrpcResponses.MESSAGE_PREFIX_BYTES;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
@@ -9,7 +11,6 @@ import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.transport.http.GrpcResponses;
 import dev.baton.transport.http.HttpErrors;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.nio.ByteBuffer;
@@ -28,7 +29,9 @@ public record OtlpGrpcProtocol(Signal signal) implements Protocol {
   public BodyDecoder selectDecoder(RequestHead head) {
     String mediaType = Protocol.readMediaType(head);
     if (!mediaType.equals("application/grpc") && !mediaType.equals("application/grpc+proto")) {
-      throw new HttpException(415, "content-type \"" + mediaType + "\" is not application/grpc");
+      throw new BatonException(
+          ErrorCode.UNSUPPORTED_ENCODING,
+          "content-type \"" + mediaType + "\" is not application/grpc");
     }
     return signal;
   }
@@ -53,7 +56,7 @@ public record OtlpGrpcProtocol(Signal signal) implements Protocol {
   }
 
   @Override
-  public HttpResponse createFailure(RequestHead head, HttpException error, int retryAfterSeconds) {
+  public HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds) {
     if (!GrpcResponses.isGrpcRequest(head)) {
       // Another kind of client would take the HTTP status of a gRPC error, 200, for an ack.
       return HttpErrors.toJsonResponse(error);

@@ -2,11 +2,13 @@ package dev.baton.ingest.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.transport.http.GrpcResponses;
-import dev.baton.transport.http.HttpException;
+import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.util.Map;
@@ -32,8 +34,9 @@ public record OtlpHttpProtocol(Signal signal) implements Protocol {
     if (mediaType.equals(JSON)) {
       return new OtlpJsonDecoder(signal);
     }
-    throw new HttpException(
-        415, "content-type \"%s\" is not %s or %s".formatted(mediaType, PROTOBUF, JSON));
+    throw new BatonException(
+        ErrorCode.UNSUPPORTED_ENCODING,
+        "content-type \"%s\" is not %s or %s".formatted(mediaType, PROTOBUF, JSON));
   }
 
   @Override
@@ -42,15 +45,15 @@ public record OtlpHttpProtocol(Signal signal) implements Protocol {
   }
 
   @Override
-  public HttpResponse createFailure(RequestHead head, HttpException error, int retryAfterSeconds) {
+  public HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds) {
     return isProtobuf(head)
         ? HttpResponse.of(
-            error.status(), PROTOBUF, RpcStatus.encodeStatus(error, retryAfterSeconds))
+            HttpErrors.toStatus(error), PROTOBUF, RpcStatus.encodeStatus(error, retryAfterSeconds))
         : HttpResponse.ofJson(
-            error.status(),
+            HttpErrors.toStatus(error),
             Map.of(
                 "code",
-                GrpcResponses.toGrpcCode(error.status()),
+                GrpcResponses.toGrpcCode(HttpErrors.toStatus(error)),
                 "message",
                 String.valueOf(error.getMessage())));
   }

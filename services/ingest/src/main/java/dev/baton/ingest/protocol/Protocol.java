@@ -1,9 +1,9 @@
 package dev.baton.ingest.protocol;
 
+import dev.baton.common.BatonException;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
 import dev.baton.ingest.decode.Slice;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.util.Locale;
@@ -28,7 +28,7 @@ public interface Protocol {
   HttpResponse createSuccess(RequestHead head, int eventCount);
 
   /** Returns the refusal; {@code retryAfterSeconds} is 0 if the client must not retry. */
-  HttpResponse createFailure(RequestHead head, HttpException error, int retryAfterSeconds);
+  HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds);
 
   /** Returns the request's content type in lower case and without parameters; empty if absent. */
   static String readMediaType(RequestHead head) {

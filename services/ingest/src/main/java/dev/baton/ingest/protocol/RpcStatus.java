@@ -5,8 +5,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Duration;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
+import dev.baton.common.BatonException;
 import dev.baton.transport.http.GrpcResponses;
-import dev.baton.transport.http.HttpException;
+import dev.baton.transport.http.HttpErrors;
 
 /** Encodes {@code google.rpc.Status}, the error body of OTLP. */
 final class RpcStatus {
@@ -18,12 +19,14 @@ final class RpcStatus {
   private RpcStatus() {}
 
   /** The status has a {@code RetryInfo} detail if {@code retryAfterSeconds} is positive. */
-  static byte[] encodeStatus(HttpException error, int retryAfterSeconds) {
+  static byte[] encodeStatus(BatonException error, int retryAfterSeconds) {
     UnknownFieldSet.Builder status =
         UnknownFieldSet.newBuilder()
             .addField(
                 CODE,
-                Field.newBuilder().addVarint(GrpcResponses.toGrpcCode(error.status())).build())
+                Field.newBuilder()
+                    .addVarint(GrpcResponses.toGrpcCode(HttpErrors.toStatus(error)))
+                    .build())
             .addField(
                 MESSAGE, wrapBytes(ByteString.copyFromUtf8(String.valueOf(error.getMessage()))));
     if (retryAfterSeconds > 0) {

@@ -3,13 +3,14 @@ package dev.baton.ingest.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.ingest.ScriptedLog;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
-import dev.baton.transport.http.HttpException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +48,7 @@ class AppendWindowsTest {
     windows.appendBatch(0, createBatch(1, 1), TIMEOUT_MS);
     assertThatThrownBy(() -> Futures.awaitResult(windows.appendBatch(0, createBatch(2, 1), 550)))
         .isInstanceOfSatisfying(
-            HttpException.class, error -> assertThat(error.status()).isEqualTo(429));
+            BatonException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.THROTTLED));
     windows.appendBatch(0, createBatch(3, 1), TIMEOUT_MS);
     log.appends.getFirst().result().complete(new Position(1, 1));
     assertThat(listSentIds()).containsExactly(0L, 1L, 3L);

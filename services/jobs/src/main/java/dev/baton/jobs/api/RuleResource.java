@@ -1,6 +1,8 @@
 package dev.baton.jobs.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Json;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.Rule;
@@ -13,7 +15,6 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.scan.DatasetFilter;
-import dev.baton.transport.http.HttpException;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
@@ -123,8 +124,8 @@ public final class RuleResource {
         .findRule(environment, id)
         .filter(rule -> isAddressedBy(rule, request))
         .orElseThrow(() ->
-            new HttpException(
-                404,
+            new BatonException(
+                ErrorCode.NOT_FOUND,
                 "id \"%s\" does not exist in dataset \"%s\""
                     .formatted(id, request.pathParameter("dataset"))));
   }

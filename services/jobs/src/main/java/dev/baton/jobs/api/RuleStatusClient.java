@@ -5,6 +5,7 @@ import dev.baton.common.Polling;
 import dev.baton.common.UnavailableException;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.state.RuleStatus;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
@@ -28,7 +29,7 @@ final class RuleStatusClient {
     this.cluster = cluster;
     placements = cluster.awaitTable(Tables.PLACEMENTS);
     nodes = cluster.awaitTable(Tables.NODES);
-    systemPartitionKey = Integer.toString(cluster.awaitSettings().partitionCount());
+    systemPartitionKey = Table.formatKey(cluster.awaitSettings().partitionCount());
   }
 
   Optional<RuleStatus> findStatus(int environmentId, String ruleId) {

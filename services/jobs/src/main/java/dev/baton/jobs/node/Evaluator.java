@@ -2,6 +2,7 @@ package dev.baton.jobs.node;
 
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
+import dev.baton.common.RepeatedStep;
 import dev.baton.jobs.delivery.Dispatcher;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.JobCodec;

@@ -46,7 +46,7 @@ public record JobContext(
    */
   boolean isOwner(int partition) {
     return placements
-        .getValue(Integer.toString(partition))
+        .getValue(partition)
         .filter(placement -> placement.jobNodes().indexOf(nodeName) == 0)
         .isPresent();
   }

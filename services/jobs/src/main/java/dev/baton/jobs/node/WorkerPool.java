@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
+import dev.baton.common.RepeatedStep;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.JobRecord;

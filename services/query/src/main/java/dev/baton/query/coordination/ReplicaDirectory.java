@@ -44,11 +44,7 @@ final class ReplicaDirectory {
   /** Returns the nodes of {@code partition}, the one in this zone first. */
   List<String> listReplicas(int partition) {
     List<String> ordered = new ArrayList<>();
-    for (String node :
-        placements
-            .getValue(Integer.toString(partition))
-            .map(Placement::replicas)
-            .orElse(List.of())) {
+    for (String node : placements.getValue(partition).map(Placement::replicas).orElse(List.of())) {
       boolean isInZone =
           nodes.getValue(node).filter(info -> info.zone().equals(cluster.zone())).isPresent();
       ordered.add(isInZone ? 0 : ordered.size(), node);

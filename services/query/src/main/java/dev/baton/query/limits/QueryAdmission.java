@@ -1,8 +1,9 @@
 package dev.baton.query.limits;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
-import dev.baton.transport.http.HttpException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,8 +21,8 @@ public final class QueryAdmission {
   /** Returns a slot that the caller must close, or throws a retryable error. */
   public synchronized Service admitQuery(int environmentId) {
     if (countsByEnvironment.getOrDefault(environmentId, 0) >= MAX_ENVIRONMENT_QUERY_COUNT) {
-      throw new HttpException(
-          429,
+      throw new BatonException(
+          ErrorCode.THROTTLED,
           "the environment already has " + MAX_ENVIRONMENT_QUERY_COUNT + " queries in progress");
     }
     if (queryCount >= MAX_QUERY_COUNT) {

@@ -82,7 +82,7 @@ final class Peers {
 
   /** Returns the other nodes on which {@code partition} is placed. */
   List<String> listPlacedNodes(int partition) {
-    return placements.getValue(Integer.toString(partition)).stream()
+    return placements.getValue(partition).stream()
         .flatMap(placement -> placement.replicas().stream())
         .filter(name -> !name.equals(selfName))
         .toList();

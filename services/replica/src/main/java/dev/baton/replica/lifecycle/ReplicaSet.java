@@ -111,7 +111,7 @@ public final class ReplicaSet implements Shards {
     loop.schedule(TICK_MS, this::runTick);
     int placementCount = 0;
     for (int partition = 0; partition < cluster.partitionCount(); partition++) {
-      Optional<Placement> placement = placements.getValue(Integer.toString(partition));
+      Optional<Placement> placement = placements.getValue(partition);
       if (placement.isPresent()) {
         placementCount++;
         applyPlacement(placement.get());

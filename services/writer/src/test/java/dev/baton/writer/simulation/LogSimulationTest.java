@@ -60,12 +60,7 @@ class LogSimulationTest {
 
   private static boolean hasConverged(SimulatedCluster cluster, int partition) {
     String preferred =
-        cluster
-            .getTable(Tables.PLACEMENTS)
-            .getValue(Integer.toString(partition))
-            .orElseThrow()
-            .writers()
-            .getFirst();
+        cluster.getTable(Tables.PLACEMENTS).getValue(partition).orElseThrow().writers().getFirst();
     return cluster.listNodeNames().stream()
             .noneMatch(name -> cluster.getNode(name).process().isCrashed())
         && cluster

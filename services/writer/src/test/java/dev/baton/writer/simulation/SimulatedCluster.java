@@ -151,7 +151,7 @@ public final class SimulatedCluster {
   }
 
   public Optional<Route> findRoute(int partition) {
-    return getTable(Tables.ROUTES).getValue(Integer.toString(partition));
+    return getTable(Tables.ROUTES).getValue(partition);
   }
 
   public Segment getCurrentSegment(int partition) {

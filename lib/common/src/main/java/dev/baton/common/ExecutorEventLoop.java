@@ -1,15 +1,17 @@
-package dev.baton.transport;
+package dev.baton.common;
 
-import dev.baton.common.Cancellable;
-import dev.baton.common.EventLoop;
-import dev.baton.common.FatalErrors;
-import dev.baton.common.ThreadEventLoop;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Runs protocol classes on a network thread. A task that throws halts the process. */
-public record NetworkEventLoop(ScheduledExecutorService thread) implements EventLoop {
+/** An event loop on an executor with one thread. A task that throws halts the process. */
+public sealed class ExecutorEventLoop implements EventLoop permits ThreadEventLoop {
+  final ScheduledExecutorService executor;
+
+  public ExecutorEventLoop(ScheduledExecutorService executor) {
+    this.executor = executor;
+  }
+
   @Override
   public long monotonicMs() {
     return ThreadEventLoop.readMonotonicMs();
@@ -22,13 +24,13 @@ public record NetworkEventLoop(ScheduledExecutorService thread) implements Event
 
   @Override
   public void execute(Runnable task) {
-    thread.execute(() -> FatalErrors.runOrHalt(task));
+    executor.execute(() -> FatalErrors.runOrHalt(task));
   }
 
   @Override
   public Cancellable schedule(long delayMs, Runnable task) {
     ScheduledFuture<?> timer =
-        thread.schedule(() -> FatalErrors.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+        executor.schedule(() -> FatalErrors.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
     return () -> timer.cancel(false);
   }
 }

@@ -1,9 +1,5 @@
-package dev.baton.controller;
+package dev.baton.common;
 
-import dev.baton.common.ConflictException;
-import dev.baton.common.FatalErrors;
-import dev.baton.common.Service;
-import dev.baton.common.UnavailableException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -15,14 +11,14 @@ import org.slf4j.LoggerFactory;
  * Repeats a blocking, idempotent action on a virtual thread while a condition holds. The next run
  * is the retry after a conflict or a transient fault; any other failure is fatal.
  */
-final class PeriodicTask implements Service {
+public final class PeriodicTask implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
 
   private final String name;
   private final ScheduledExecutorService executor;
   private boolean isFailing;
 
-  PeriodicTask(String name, long intervalMs, BooleanSupplier condition, Runnable action) {
+  public PeriodicTask(String name, long intervalMs, BooleanSupplier condition, Runnable action) {
     this.name = name;
     executor = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name(name).factory());
     executor.scheduleWithFixedDelay(

@@ -1,7 +1,5 @@
-package dev.baton.jobs.node;
+package dev.baton.common;
 
-import dev.baton.common.EventLoop;
-import dev.baton.log.ReadResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,23 +10,23 @@ import org.slf4j.LoggerFactory;
  * Starts an asynchronous step when it is polled, at most once per interval and never twice at a
  * time. Confined to {@code loop}.
  */
-final class RepeatedStep {
+public final class RepeatedStep {
   private static final Logger LOG = LoggerFactory.getLogger(RepeatedStep.class);
 
   private final EventLoop loop;
   private final String description;
   private final Supplier<CompletableFuture<?>> step;
-  private long lastStartMs = ReadResult.NEVER_FRESH;
+  private long lastStartMs = Long.MIN_VALUE / 2;
   private boolean isRunning;
   private boolean isFailing;
 
-  RepeatedStep(EventLoop loop, String description, Supplier<CompletableFuture<?>> step) {
+  public RepeatedStep(EventLoop loop, String description, Supplier<CompletableFuture<?>> step) {
     this.loop = loop;
     this.description = description;
     this.step = step;
   }
 
-  void runIfDue(long intervalMs) {
+  public void runIfDue(long intervalMs) {
     if (!isRunning && loop.monotonicMs() - lastStartMs >= intervalMs) {
       isRunning = true;
       lastStartMs = loop.monotonicMs();

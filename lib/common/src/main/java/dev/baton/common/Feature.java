@@ -1,0 +1,34 @@
+package dev.baton.common;
+
+/** A stored or exchanged format that the previous release cannot read, and its feature level. */
+public enum Feature {
+  NODE_CONDITIONS(2),
+
+  DISK_IDENTITY(2),
+
+  RECORDED_DELETION(2),
+
+  METADATA_IDENTITY(2),
+
+  BACKUP(2),
+
+  REPLICA_HISTORY(2),
+
+  ENVIRONMENT_SETTINGS(2),
+
+  EXTENDED_QUERIES(2),
+
+  DISTRIBUTED_RULES(2),
+
+  EVACUATION(2);
+
+  private final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  public int level() {
+    return level;
+  }
+}
