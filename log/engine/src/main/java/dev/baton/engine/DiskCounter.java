@@ -1,73 +1,110 @@
 package dev.baton.engine;
 
-import dev.baton.common.DurableFiles;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
-import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import dev.baton.metadata.TableCache;
+import dev.baton.node.NodeContext;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
- * Detects that a log server has an empty or old disk. A counter advances on the disk first and in
- * the metadata second, so a disk whose count is below the metadata's has lost writes. One thread at
- * a time may advance it.
+ * Binds a log server's process to its disk and to the metadata. A count advances on the disk first
+ * and in the metadata second, so the disk leads by 0 or 1. Thread-safe.
  *
- * <p>The file {@code disk-counter} is a {@link StoredFormat} envelope around a {@link
- * DiskGeneration} as JSON.
+ * <ul>
+ *   <li>A disk that is behind has lost writes: it is stale.
+ *   <li>A disk that leads by more proves that the metadata has lost writes.
+ *   <li>Each start adds {@link #INCARNATION_STEP}, which fences the previous process.
+ * </ul>
  */
 public final class DiskCounter {
   /**
+   * The content of the file {@code disk-counter}, and of the server's entry in {@link #TABLE}.
+   *
    * @param ownerId random; tells this server's disk from that of another server or cluster
    */
-  record DiskGeneration(String ownerId, long count) {
+  public record DiskGeneration(String ownerId, long count) {
     DiskGeneration plus(long increment) {
       return new DiskGeneration(ownerId, count + increment);
     }
   }
 
-  private static final Table<DiskGeneration> TABLE =
+  /**
+   * By node name. A restore of the metadata omits this table, which permits the servers to start on
+   * disks that are newer than the backup.
+   */
+  public static final Table<DiskGeneration> TABLE =
       new Table<>("log-server-disks", DiskGeneration.class, 0);
-  private static final StoredFormat FORMAT = new StoredFormat("DCNT", 1);
 
-  private final Path file;
+  /** Exceeds the lead that the previous process's disk may have. */
+  private static final int INCARNATION_STEP = 2;
+
+  private final JsonFile<DiskGeneration> counterFile;
+  private final JsonFile<DiskIdentity> identityFile;
+  private final DiskIdentity identity;
   private final MetadataStore metadata;
-  private final String server;
-  private DiskGeneration recorded;
+  private final TableCache<DiskGeneration> cache;
+  private final FeatureGate features;
+  private boolean hasIdentityFile;
+  private volatile DiskGeneration recorded;
   private volatile boolean isStale;
+  private volatile boolean isMetadataRestored;
+  private volatile Optional<String> fenceReason = Optional.empty();
 
   /**
-   * Compares the counts, and records that this process may acknowledge entries from now on. Blocks.
+   * Checks the disk against the configuration and the metadata, and fences any earlier process of
+   * this server. Blocks. Create one for each process.
+   *
+   * @param directory holds the file {@code disk-counter}
+   * @throws InvalidInputException if the disk belongs to another server
+   * @throws UnavailableException if the metadata is unreachable or older than the disk
    */
-  public DiskCounter(Path directory, MetadataStore metadata, String server) {
-    this.file = directory.resolve("disk-counter");
-    this.metadata = metadata;
-    this.server = server;
-    recorded = updateStamp(stamp -> stamp);
-    DiskGeneration stored =
-        Files.exists(file) ? readStamp() : new DiskGeneration(recorded.ownerId(), 0);
-    if (!stored.ownerId().equals(recorded.ownerId())) {
-      throw new InvalidInputException(
-          "%s holds the data of another log server or cluster than %s; restore the right disk, or empty the data directory"
-              .formatted(directory, server));
-    }
-    isStale = stored.count() < recorded.count();
+  public DiskCounter(Path directory, NodeContext node, String logCluster, String engine) {
+    counterFile =
+        new JsonFile<>(
+            directory.resolve("disk-counter"), new StoredFormat("DCNT", 1), DiskGeneration.class);
+    identityFile =
+        new JsonFile<>(
+            node.dataDirectory().resolve("disk-identity"),
+            new StoredFormat("DSID", 1),
+            DiskIdentity.class);
+    identity =
+        new DiskIdentity(
+            node.cluster().awaitSettings().clusterId(), logCluster, engine, node.self().name());
+    metadata = node.cluster().metadata();
+    cache = node.cluster().awaitTable(TABLE);
+    features = node.cluster().watchFeatures();
+    hasIdentityFile = verifyIdentity(node.dataDirectory());
+
+    Optional<DiskGeneration> stored = counterFile.readValue();
+    recorded = updateEntry(entry -> reconcileEntry(entry, stored));
+    isStale = stored.map(DiskGeneration::count).orElse(0L) < recorded.count();
     if (isStale) {
-      // The previous disk may be one count ahead of the metadata. It is stale from now on, too.
-      recorded = updateStamp(stamp -> stamp.plus(2));
+      recorded = updateEntry(entry -> entry.orElse(recorded).plus(INCARNATION_STEP));
+    } else {
+      for (int step = 0; step < INCARNATION_STEP; step++) {
+        advanceCount();
+      }
     }
-    advanceCount();
+    storeIdentity();
   }
 
+  /** Returns whether the disk is empty or old, or its counter is damaged. */
   public boolean isStale() {
     return isStale;
+  }
+
+  /** Returns whether this is the server's first start after a restore of the metadata. */
+  public boolean isMetadataRestored() {
+    return isMetadataRestored;
   }
 
   /** Until this call the count on the disk stays behind, so that a restart finds it stale again. */
@@ -75,41 +112,104 @@ public final class DiskCounter {
     isStale = false;
   }
 
-  /** Blocks for an fsync and a metadata write. */
-  public void advanceCount() {
-    if (!isStale) {
-      DiskGeneration next = recorded.plus(1);
-      writeStamp(next);
-      recorded = updateStamp(stamp -> stamp.count() < next.count() ? next : stamp);
+  /**
+   * Returns why this process must stop serving for good. It should not exit, because an automatic
+   * restart would fence its replacement. Non-blocking.
+   */
+  public Optional<String> findFenceReason() {
+    cache
+        .getValue(identity.node())
+        .filter(entry -> entry.count() > recorded.count() + 1)
+        .ifPresent(entry -> fenceProcess(entry.count()));
+    return fenceReason;
+  }
+
+  /**
+   * Makes every earlier copy of the disk stale. Unless the disk is stale itself, a normal return
+   * also proves that the metadata still has this process's last count. Blocks for an fsync and a
+   * metadata write, and throws {@link UnavailableException} if either fails or the process is
+   * fenced.
+   */
+  public synchronized void advanceCount() {
+    if (fenceReason.isPresent()) {
+      throw new UnavailableException(fenceReason.get());
+    }
+    if (isStale) {
+      return;
+    }
+    DiskGeneration current = recorded;
+    DiskGeneration next = current.plus(1);
+    counterFile.writeValue(next);
+    recorded =
+        updateEntry(entry -> {
+          // The entry equals next after a commit whose reply was lost.
+          if (entry.filter(value -> value.equals(current) || value.equals(next)).isEmpty()) {
+            throw new UnavailableException(
+                fenceProcess(entry.map(DiskGeneration::count).orElse(0L)));
+          }
+          return next;
+        });
+    storeIdentity();
+  }
+
+  /** Writes the file {@code disk-identity} once the feature level permits it. */
+  public synchronized void storeIdentity() {
+    if (!hasIdentityFile && features.isEnabled(Feature.DISK_IDENTITY)) {
+      identityFile.writeValue(identity);
+      hasIdentityFile = true;
     }
   }
 
-  private DiskGeneration updateStamp(UnaryOperator<DiskGeneration> update) {
-    return Futures.awaitResult(
-            metadata.updateEntry(
-                TABLE,
-                server,
-                stamp ->
-                    update.apply(
-                        stamp.orElseGet(
-                            () -> new DiskGeneration(UUID.randomUUID().toString(), 0)))))
-        .value();
+  /** Returns whether the disk has an identity. */
+  private boolean verifyIdentity(Path dataDirectory) {
+    Optional<DiskIdentity> stored = identityFile.readValue();
+    if (stored.isPresent() && !stored.get().equals(identity)) {
+      throw new InvalidInputException(
+          "%s holds the data of another log server or cluster than %s: it belongs to %s; correct the topology, or restore the right disk"
+              .formatted(dataDirectory, identity, stored.get()));
+    }
+    return stored.isPresent();
   }
 
-  private DiskGeneration readStamp() {
-    try {
-      return Json.parse(
-          FORMAT.unwrapPayload(Files.readAllBytes(file), file.toString()), DiskGeneration.class);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private DiskGeneration reconcileEntry(
+      Optional<DiskGeneration> entry, Optional<DiskGeneration> stored) {
+    isMetadataRestored = entry.isEmpty() && hasIdentityFile;
+    if (stored.isEmpty()) {
+      // A used disk without a counter is stale.
+      return entry.orElseGet(
+          () -> new DiskGeneration(UUID.randomUUID().toString(), hasIdentityFile ? 1 : 0));
     }
+    if (isMetadataRestored) {
+      return stored.get();
+    }
+    if (entry.isEmpty() || !entry.get().ownerId().equals(stored.get().ownerId())) {
+      throw new InvalidInputException(
+          "%s belongs to another log server or cluster than %s; restore the right disk or the right controllers"
+              .formatted(counterFile.path(), identity.node()));
+    }
+    if (stored.get().count() > entry.get().count() + 1) {
+      throw new UnavailableException(
+          describeOldMetadata(entry.get().count(), stored.get().count()));
+    }
+    return entry.get();
   }
 
-  private void writeStamp(DiskGeneration stamp) {
-    try {
-      DurableFiles.replaceFile(file, FORMAT.wrapPayload(Json.toBytes(stamp)));
-    } catch (IOException e) {
-      throw new UnavailableException("cannot write " + file + ": " + e.getMessage(), e);
-    }
+  private String fenceProcess(long metadataCount) {
+    String reason =
+        metadataCount < recorded.count()
+            ? describeOldMetadata(metadataCount, recorded.count())
+            : "another process has started as log server %s; stop this one"
+                .formatted(identity.node());
+    fenceReason = Optional.of(reason);
+    return reason;
+  }
+
+  private String describeOldMetadata(long metadataCount, long diskCount) {
+    return "the controllers' metadata is older than the disk of %s (disk count %d, recorded count %d); start the controllers on their latest disks, or use \"baton restore\""
+        .formatted(identity.node(), diskCount, metadataCount);
+  }
+
+  private DiskGeneration updateEntry(Function<Optional<DiskGeneration>, DiskGeneration> update) {
+    return Futures.awaitResult(metadata.updateEntry(TABLE, identity.node(), update)).value();
   }
 }

@@ -35,13 +35,13 @@ final class DiskIntegrity {
   private volatile boolean isIntact;
 
   /** Blocks for the metadata. The bookie must acknowledge nothing before this returns. */
-  DiskIntegrity(NodeContext node) throws IOException {
+  DiskIntegrity(NodeContext node, String logCluster) throws IOException {
     Path directory = Files.createDirectories(node.dataDirectory().resolve("bookie"));
     DurableFiles.syncPath(node.dataDirectory());
     sentinelFile = directory.resolve("sentinel");
     identityFile = directory.resolve("sentinel-identity");
     overrideFile = node.dataDirectory().resolve(OVERRIDE_FILE);
-    counter = new DiskCounter(directory, node.cluster().metadata(), node.self().name());
+    counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
     isIntact =
         !counter.isStale()
             && Files.exists(sentinelFile)

@@ -80,7 +80,7 @@ final class EmbeddedBookie implements Service {
     try {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
 
-      disk = new DiskIntegrity(node);
+      disk = new DiskIntegrity(node, settings.logCluster());
       guard = new LedgerGuard(table, name);
       peers = new BookieConnections(settings.logCluster(), cluster);
       storage = new EntryStore(node.dataDirectory().resolve("bookie/journal"), bufferBytes);

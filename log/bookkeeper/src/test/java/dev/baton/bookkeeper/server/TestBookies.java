@@ -14,9 +14,11 @@ import dev.baton.engine.LogServerSettings.Server;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
@@ -61,6 +63,12 @@ final class TestBookies implements AutoCloseable {
   TestBookies(Path directory, int count, ClusterCredentials credentials) {
     this.directory = directory;
     this.credentials = credentials;
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            _ -> new ClusterSettings("cluster-id", 1, 0, LOG_CLUSTER.name()))
+        .join();
     for (int index = 0; index < count; index++) {
       Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
       servers.add(new Server("blue-" + index, "zone-" + index % 3, endpoint, endpoint));

@@ -54,7 +54,7 @@ public final class EmbeddedBroker implements Service {
     Server self = settings.findServer(node.self().name());
     DiskCounter counter =
         LogServerStartup.retryUntilAvailable(
-            () -> new DiskCounter(node.dataDirectory(), node.cluster().metadata(), self.name()));
+            () -> new DiskCounter(node.dataDirectory(), node, settings.logCluster(), "kafka"));
     if (counter.isStale()) {
       waitUntilRejoinIsSafe(settings, node);
     }

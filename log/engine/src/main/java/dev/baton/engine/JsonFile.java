@@ -1,0 +1,40 @@
+package dev.baton.engine;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.DurableFiles;
+import dev.baton.common.Json;
+import dev.baton.common.StoredFormat;
+import dev.baton.common.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A file with one JSON value in a {@link StoredFormat} envelope. */
+record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
+  private static final Logger LOG = LoggerFactory.getLogger(JsonFile.class);
+
+  /** Returns empty if the file is missing, damaged or unreadable. */
+  Optional<T> readValue() {
+    try {
+      return Optional.of(
+          Json.parse(format.unwrapPayload(Files.readAllBytes(path), path.toString()), type));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException | CorruptDataException e) {
+      LOG.warn("Treating the damaged file {} as missing: {}", path, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  void writeValue(T value) {
+    try {
+      DurableFiles.replaceFile(path, format.wrapPayload(Json.toBytes(value)));
+    } catch (IOException e) {
+      throw new UnavailableException("cannot write " + path + ": " + e.getMessage(), e);
+    }
+  }
+}
