@@ -88,7 +88,7 @@ public final class LocalJvmOptions {
         switch (role) {
           case CONTROLLER, LOG -> 512;
           case JOB -> 768;
-          case INGEST -> 1024;
+          case INGEST -> 1280;
           case QUERY -> 1536;
         };
     return baseHeapMb * Math.clamp(readMemoryMb() / REFERENCE_MEMORY_MB, 1, 2);

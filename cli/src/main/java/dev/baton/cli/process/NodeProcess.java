@@ -91,7 +91,8 @@ public final class NodeProcess {
         HttpServer.start(
             new Endpoint(configuration.resolveBindHost(), self.clientEndpoint().port()),
             files.findClientTlsFiles(),
-            NodeThreads.selectForHttp(self.role(), connection.threads()));
+            NodeThreads.selectForHttp(self.role(), connection.threads()),
+            Roles.selectMemoryPlan(self.role()).responses());
     NodeContext node =
         new NodeContext(
             self.toNodeInfo(configuration.topology().clientTls()),

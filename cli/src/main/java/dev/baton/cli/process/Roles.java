@@ -6,6 +6,7 @@ import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
 import dev.baton.cli.console.WebConsole;
+import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
 import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
@@ -59,6 +60,16 @@ final class Roles {
     this.topology = configuration.topology();
     this.node = node;
     this.onServiceStart = onServiceStart;
+  }
+
+  static MemoryPlan selectMemoryPlan(Role role) {
+    return switch (role) {
+      case CONTROLLER -> MemoryPlan.CONTROLLER;
+      case LOG -> MemoryPlan.LOG;
+      case INGEST -> MemoryPlan.INGEST;
+      case QUERY -> MemoryPlan.QUERY;
+      case JOB -> MemoryPlan.JOB;
+    };
   }
 
   /** Starts the node's role. {@code registerNode} blocks until the controllers have a quorum. */

@@ -3,6 +3,7 @@ package dev.baton.node;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Futures;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import dev.baton.metadata.MetadataStore;
@@ -46,7 +47,7 @@ public final class TestNodes implements Service {
     Endpoint rpcEndpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
     Endpoint httpEndpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
     RpcServer rpc = RpcServer.start(rpcEndpoint, CREDENTIALS, threads);
-    HttpServer http = HttpServer.start(httpEndpoint, null, threads);
+    HttpServer http = HttpServer.start(httpEndpoint, null, threads, MemoryPool.LARGE_RESPONSES);
     NettyRpcClient client = new NettyRpcClient(CREDENTIALS, threads);
     servicesByNode.put(name, List.of(http, rpc, client));
     http.markStarted();

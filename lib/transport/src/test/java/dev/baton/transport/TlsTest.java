@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Futures;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.TestPorts;
 import dev.baton.common.TlsFiles;
 import dev.baton.common.UnavailableException;
@@ -72,7 +73,8 @@ class TlsTest {
     X509Bundle authority = createAuthority();
     SSLContext trust = SSLContext.getInstance("TLS");
     trust.init(null, new TrustManager[] {authority.toTrustManager()}, null);
-    try (HttpServer server = HttpServer.start(endpoint, issueFiles(authority), threads);
+    try (HttpServer server =
+            HttpServer.start(endpoint, issueFiles(authority), threads, MemoryPool.SMALL_RESPONSES);
         HttpClient client = HttpClient.newBuilder().sslContext(trust).version(version).build()) {
       server.addRoute(
           "POST", "/echo", request -> HttpResponse.of(200, "text/plain", request.body()));

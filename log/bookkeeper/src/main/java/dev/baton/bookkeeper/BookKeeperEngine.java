@@ -4,6 +4,7 @@ import dev.baton.bookkeeper.client.LedgerStore;
 import dev.baton.bookkeeper.server.BookieSupervisor;
 import dev.baton.bookkeeper.server.DiskSpace;
 import dev.baton.bookkeeper.storage.EntryStore;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.engine.LogEngine;
 import dev.baton.engine.LogServerSettings;
@@ -28,7 +29,7 @@ public final class BookKeeperEngine implements LogEngine {
   @Override
   public Service startServer(LogServerSettings settings, NodeContext node) {
     int bufferBytes =
-        Math.clamp(Runtime.getRuntime().maxMemory() / 4, EntryStore.MIN_BUFFER_BYTES, 1 << 30);
+        Math.clamp(MemoryPool.JOURNAL_BUFFER.limitBytes(), EntryStore.MIN_BUFFER_BYTES, 1 << 30);
     return BookieSupervisor.start(
         settings, node, DiskSpace.ofDirectory(node.dataDirectory()), bufferBytes);
   }

@@ -3,6 +3,7 @@ package dev.baton.logclient;
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
@@ -35,7 +36,7 @@ import java.util.random.RandomGenerator;
  * controller. Its state is confined to the loop that it is given.
  */
 public final class RemotePartitionedLog implements PartitionedLog, Service {
-  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_HELD_BYTES = MemoryPool.HELD_BATCHES.limitBytes();
 
   private final EventLoop loop;
   private final long senderId;

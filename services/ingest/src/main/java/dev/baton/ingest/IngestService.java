@@ -1,5 +1,7 @@
 package dev.baton.ingest;
 
+import dev.baton.common.MemoryPlan;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.ingest.admission.AppendWindows;
 import dev.baton.ingest.admission.EncoderPool;
@@ -31,17 +33,13 @@ public final class IngestService {
   /** Adds the routes. Close the HTTP server first, so that requests in progress are answered. */
   public static Service start(NodeContext node, KeyAuthenticator keys, PartitionedLog log) {
     return start(
-        node,
-        keys,
-        log,
-        Runtime.getRuntime().availableProcessors(),
-        Runtime.getRuntime().maxMemory());
+        node, keys, log, Runtime.getRuntime().availableProcessors(), MemoryPlan.HEAP_BYTES);
   }
 
   static Service start(
       NodeContext node, KeyAuthenticator keys, PartitionedLog log, int coreCount, long heapBytes) {
     int maxBodyBytes = (int) Math.min(Limits.MAX_REQUEST_BYTES, heapBytes / HEAP_PER_BODY_BYTE);
-    RequestMemoryPool budget = new RequestMemoryPool(heapBytes / 4);
+    RequestMemoryPool budget = new RequestMemoryPool(MemoryPool.HELD_BATCHES.limitBytes(heapBytes));
     EncoderPool encoders = new EncoderPool(coreCount, heapBytes, maxBodyBytes);
     IngestEndpoint.Pipeline pipeline =
         new IngestEndpoint.Pipeline(keys, budget, encoders, new AppendWindows(log), maxBodyBytes);

@@ -3,6 +3,7 @@ package dev.baton.replica;
 import dev.baton.common.CallerRunsLoop;
 import dev.baton.common.EventLoop;
 import dev.baton.common.FatalErrors;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.log.PartitionedLog;
@@ -28,7 +29,7 @@ public final class ReplicaHost implements Shards, Service {
   private static final int DISK_THREAD_COUNT = 8;
 
   private static final int COPY_THREAD_COUNT = 4;
-  private static final long HEAP_BYTES_PER_MERGE_THREAD = 512 << 20;
+  private static final long HEAP_BYTES_PER_MERGE_THREAD = 100 << 20;
   private static final long STOP_TIMEOUT_MS = 2_000;
 
   private final ThreadEventLoop timers = new ThreadEventLoop("replica-loop");
@@ -38,10 +39,9 @@ public final class ReplicaHost implements Shards, Service {
 
   private ReplicaHost(NodeContext node, PartitionedLog log, ReplicaSettings settings)
       throws IOException {
-    long heapBytes = Runtime.getRuntime().maxMemory();
     int mergeThreadCount =
         Math.clamp(
-            heapBytes / HEAP_BYTES_PER_MERGE_THREAD,
+            MemoryPool.MERGES.limitBytes() / HEAP_BYTES_PER_MERGE_THREAD,
             1,
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3));
     replicas =
@@ -55,7 +55,7 @@ public final class ReplicaHost implements Shards, Service {
                 createPool("replica-copy-", COPY_THREAD_COUNT),
                 createPool("replica-merge-", mergeThreadCount),
                 mergeThreadCount,
-                heapBytes / 4,
+                MemoryPool.REPLICA_BATCHES.limitBytes() / 2,
                 new LocalDisk(node.dataDirectory().resolve("replicas"))));
     // The loop's first task applies the placements.
     CompletableFuture.runAsync(() -> {}, loop).join();

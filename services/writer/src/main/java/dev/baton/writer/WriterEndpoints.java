@@ -1,6 +1,7 @@
 package dev.baton.writer;
 
 import dev.baton.common.Futures;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * host's loop.
  */
 final class WriterEndpoints {
-  private static final long MAX_UNCONFIRMED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_UNCONFIRMED_BYTES = MemoryPool.UNCONFIRMED_BATCHES.limitBytes();
   private static final long MAX_REQUEST_AGE_MS = 30_000;
   private static final int MAX_HEARTBEAT_ID_COUNT = 1 << 17;
 

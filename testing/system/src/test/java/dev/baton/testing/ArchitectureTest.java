@@ -4,6 +4,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import dev.baton.common.MemoryPlan;
 import dev.baton.common.ThreadEventLoop;
 import java.security.SecureRandom;
 import java.util.List;
@@ -105,6 +106,18 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(System.class, "nanoTime")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void serversTakeMemoryLimitsFromThePlan() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackage("verify"), toPackage("bench"))
+        .and()
+        .doNotBelongToAnyOf(MemoryPlan.class)
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
         .check(PRODUCT);
   }
 

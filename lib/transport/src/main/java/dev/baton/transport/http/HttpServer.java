@@ -1,6 +1,7 @@
 package dev.baton.transport.http;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.TlsFiles;
 import dev.baton.transport.Listener;
@@ -16,7 +17,7 @@ public final class HttpServer implements HttpRouter, Service {
 
   private final RouteTable routes = new RouteTable();
   private final Semaphore blockingRequestBytes =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8 << 20, 256 << 20));
+      new Semaphore(Math.clamp(MemoryPool.API_REQUESTS.limitBytes(), 8 << 20, 256 << 20));
   private final Listener listener;
 
   HttpServer(
@@ -35,9 +36,9 @@ public final class HttpServer implements HttpRouter, Service {
   }
 
   /** Returns once {@code bind} is listening. */
-  public static HttpServer start(Endpoint bind, @Nullable TlsFiles tls, NetworkThreads threads) {
-    return new HttpServer(
-        bind, tls, threads, HttpTimeouts.DEFAULT, Runtime.getRuntime().maxMemory() / 4);
+  public static HttpServer start(
+      Endpoint bind, @Nullable TlsFiles tls, NetworkThreads threads, MemoryPool responses) {
+    return new HttpServer(bind, tls, threads, HttpTimeouts.DEFAULT, responses.limitBytes());
   }
 
   /** Declares that all routes exist. Until then an unknown path gets 503 in place of 404. */

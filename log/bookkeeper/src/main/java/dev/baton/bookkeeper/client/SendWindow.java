@@ -1,5 +1,6 @@
 package dev.baton.bookkeeper.client;
 
+import dev.baton.common.MemoryPool;
 import dev.baton.log.segment.SegmentStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -11,7 +12,9 @@ import java.util.Queue;
 final class SendWindow {
   static final int MAX_BYTES =
       Math.clamp(
-          Runtime.getRuntime().maxMemory() / 64, 3 * SegmentStore.MAX_RECORD_BYTES, 32 << 20);
+          MemoryPool.LOG_SEND_BUFFERS.limitBytes() / 3,
+          3 * SegmentStore.MAX_RECORD_BYTES,
+          32 << 20);
 
   private record Append(int sizeBytes, Runnable sender) {}
 

@@ -1,5 +1,6 @@
 package dev.baton.kafka.client;
 
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class ProducerPool implements Service {
       throw new UnavailableException("the Kafka client is closed");
     }
     return producers.computeIfAbsent(
-        index, _ -> factory.apply(Runtime.getRuntime().maxMemory() / 16 / PRODUCER_COUNT));
+        index, _ -> factory.apply(MemoryPool.LOG_SEND_BUFFERS.limitBytes() / PRODUCER_COUNT));
   }
 
   private void discardProducer(int index, Producer<byte[], byte[]> producer) {

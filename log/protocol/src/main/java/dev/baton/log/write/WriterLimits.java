@@ -1,5 +1,6 @@
 package dev.baton.log.write;
 
+import dev.baton.common.MemoryPool;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.state.DeduplicationWindow;
 
@@ -25,5 +26,5 @@ public record WriterLimits(
           32 << 20,
           18_000,
           16 * 60_000,
-          Runtime.getRuntime().maxMemory() / 3 / DeduplicationWindow.MAX_BYTES_PER_ID);
+          MemoryPool.DEDUPLICATION.limitBytes() / DeduplicationWindow.MAX_BYTES_PER_ID);
 }

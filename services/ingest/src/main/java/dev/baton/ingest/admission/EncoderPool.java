@@ -3,6 +3,7 @@ package dev.baton.ingest.admission;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.FatalErrors;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.ingest.decode.BatchEncoder;
@@ -29,11 +30,6 @@ public final class EncoderPool implements Service {
   /** The fixed cost of a request, as an equivalent body size. */
   private static final int REQUEST_COST_BYTES = 32 << 10;
 
-  /** The heap size per thread of a lane, as a multiple of its largest body. */
-  private static final int HEAP_PER_SMALL_THREAD = 32;
-
-  private static final int HEAP_PER_LARGE_THREAD = 14;
-
   /** An environment whose requests wait this long for a thread is refused further ones. */
   private static final long MAX_ADMISSION_DELAY_MS = 2_000;
 
@@ -58,23 +54,33 @@ public final class EncoderPool implements Service {
   private final List<Thread> threads = new ArrayList<>();
 
   public EncoderPool(int coreCount, long heapBytes, int maxBodyBytes) {
+    long smallPoolBytes = MemoryPool.SMALL_ENCODERS.limitBytes(heapBytes);
+    long largePoolBytes = MemoryPool.LARGE_ENCODERS.limitBytes(heapBytes);
     smallRequestQueue =
         new FairQueue<>(
-            Math.clamp(heapBytes / HEAP_PER_SMALL_THREAD / SMALL_BODY_BYTES, 1, coreCount),
+            Math.clamp(
+                smallPoolBytes / BatchEncoder.MEMORY_PER_BODY_BYTE / SMALL_BODY_BYTES,
+                1,
+                coreCount),
             task -> REQUEST_COST_BYTES + task.estimatedBytes(),
             BACKLOG_BYTES_PER_THREAD);
     largeRequestQueue =
         new FairQueue<>(
-            Math.clamp(heapBytes / HEAP_PER_LARGE_THREAD / maxBodyBytes, 1, coreCount), _ -> 1, 1);
+            Math.clamp(
+                largePoolBytes / BatchEncoder.MEMORY_PER_BODY_BYTE / maxBodyBytes, 1, coreCount),
+            _ -> 1,
+            1);
     startLane(
         "small",
         smallRequestQueue,
         SMALL_BODY_BYTES,
+        smallPoolBytes,
         (task, _) -> largeRequestQueue.addTask(task.request().environmentId(), task));
     startLane(
         "large",
         largeRequestQueue,
         maxBodyBytes,
+        largePoolBytes,
         (task, failure) -> task.result().completeExceptionally(failure));
   }
 
@@ -110,9 +116,10 @@ public final class EncoderPool implements Service {
       String name,
       FairQueue<Task> lane,
       int maxBodyBytes,
+      long poolBytes,
       BiConsumer<Task, SizeLimitException> onTooLarge) {
     for (int i = 0; i < lane.workerCount(); i++) {
-      BatchEncoder encoder = new BatchEncoder(maxBodyBytes);
+      BatchEncoder encoder = new BatchEncoder(maxBodyBytes, poolBytes / lane.workerCount());
       threads.add(
           Thread.ofPlatform()
               .name("encoder-" + name + "-" + i)

@@ -13,23 +13,29 @@ import dev.baton.log.BatchId;
 
 /** Turns requests into batches, and keeps its buffers between them. Not thread-safe. */
 public final class BatchEncoder implements AutoCloseable {
+  /** The body, its transcoded form and the block builder together. */
+  public static final int MEMORY_PER_BODY_BYTE = 6;
+
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
   private final BlockBuilder builder = new BlockBuilder();
   private final Decompressor decompressor;
   private final OutputBuffer transcodedBody;
-  private final long maxBuilderBytes;
+  private final long maxMemoryBytes;
   private final int maxRetainedBytes;
   private final String uniqueIdPrefix = Secrets.generateSecret();
   private long uniqueIdCount;
 
-  /**
-   * The encoder refuses larger bodies, and its memory is a small multiple of {@code maxBodyBytes}.
-   */
+  /** Creates an encoder with enough memory for any legal body of {@code maxBodyBytes}. */
   public BatchEncoder(int maxBodyBytes) {
+    this(maxBodyBytes, (long) MEMORY_PER_BODY_BYTE * maxBodyBytes);
+  }
+
+  /** The encoder refuses larger bodies, and those that need more than {@code maxMemoryBytes}. */
+  public BatchEncoder(int maxBodyBytes, long maxMemoryBytes) {
     decompressor = new Decompressor(maxBodyBytes);
     transcodedBody = new OutputBuffer("the decoded body", maxBodyBytes + maxBodyBytes / 2);
-    maxBuilderBytes = Math.min(5L * maxBodyBytes, Runtime.getRuntime().maxMemory() / 3);
+    this.maxMemoryBytes = maxMemoryBytes;
     maxRetainedBytes = Math.clamp(maxBodyBytes / 2, 4 << 20, 24 << 20);
   }
 
@@ -38,7 +44,8 @@ public final class BatchEncoder implements AutoCloseable {
     try {
       Slice body = decompressor.decompressBody(request.body(), request.compression());
       EventSink sink =
-          new EventSink(builder, transcodedBody, maxBuilderBytes, request.arrivalTimeMs());
+          new EventSink(
+              builder, transcodedBody, maxMemoryBytes - body.length(), request.arrivalTimeMs());
       request.decoder().decodeBody(body, sink);
       boolean isRepeatable = sink.isSelfIdentifying() || !request.idempotencyKey().isEmpty();
       BatchId id =

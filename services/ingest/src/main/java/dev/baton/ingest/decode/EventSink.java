@@ -13,7 +13,7 @@ public final class EventSink {
 
   private final BlockBuilder builder;
   private final OutputBuffer transcodedBody;
-  private final long maxBuilderBytes;
+  private final long maxMemoryBytes;
   private final long arrivalTimeNs;
   private int maxField;
   private int uncheckedTextBytes;
@@ -21,10 +21,10 @@ public final class EventSink {
   private boolean isSelfIdentifying;
 
   EventSink(
-      BlockBuilder builder, OutputBuffer transcodedBody, long maxBuilderBytes, long arrivalTimeMs) {
+      BlockBuilder builder, OutputBuffer transcodedBody, long maxMemoryBytes, long arrivalTimeMs) {
     this.builder = builder;
     this.transcodedBody = transcodedBody;
-    this.maxBuilderBytes = maxBuilderBytes;
+    this.maxMemoryBytes = maxMemoryBytes;
     this.arrivalTimeNs = arrivalTimeMs * NANOS_PER_MILLI;
   }
 
@@ -121,7 +121,12 @@ public final class EventSink {
     return isSelfIdentifying;
   }
 
+  private long computeMaxBuilderBytes() {
+    return maxMemoryBytes - transcodedBody.size();
+  }
+
   private void checkDecodedSize() {
+    long maxBuilderBytes = computeMaxBuilderBytes();
     // Arrays that grow need twice the size of their content.
     if (builder.estimateDecodedBytes() > maxBuilderBytes / 2) {
       throw SizeLimitException.ofBatch("the size of the decoded events", maxBuilderBytes / 2);
@@ -129,7 +134,7 @@ public final class EventSink {
   }
 
   private void checkBuilderSize() {
-
+    long maxBuilderBytes = computeMaxBuilderBytes();
     if (estimateStructureBytes() > maxBuilderBytes) {
       throw SizeLimitException.ofBatch(
           "the memory for %d events, %d values and %d field names"

@@ -2,6 +2,7 @@ package dev.baton.query.collector;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.common.Json;
+import dev.baton.common.MemoryPool;
 import dev.baton.query.protocol.Frames;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 final class ExportCollector implements Collector {
   /** A page ends with the event that reaches this size. */
   private static final long MAX_PAGE_BYTES =
-      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 128);
+      Math.min(24 << 20, MemoryPool.QUERIES.limitBytes() / 32);
 
   private final int limit;
   private final List<byte[]> events = new ArrayList<>();

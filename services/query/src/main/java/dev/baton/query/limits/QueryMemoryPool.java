@@ -1,6 +1,7 @@
 package dev.baton.query.limits;
 
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,7 +11,7 @@ public final class QueryMemoryPool {
   private static final long GUARANTEED_BYTES = 256 << 10;
 
   private static final long HEAP_SHARE_BYTES =
-      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+      Math.min(1 << 30, MemoryPool.QUERIES.limitBytes() * 2 / 3);
 
   private final long maxQueryBytes;
   private final long maxTotalBytes;
@@ -22,7 +23,7 @@ public final class QueryMemoryPool {
   }
 
   public static QueryMemoryPool ofHeap() {
-    return new QueryMemoryPool(HEAP_SHARE_BYTES, Runtime.getRuntime().maxMemory() / 4);
+    return new QueryMemoryPool(HEAP_SHARE_BYTES, MemoryPool.QUERIES.limitBytes());
   }
 
   public Reservation openReservation() {

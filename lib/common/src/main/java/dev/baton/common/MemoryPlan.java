@@ -1,0 +1,54 @@
+package dev.baton.common;
+
+import java.util.Set;
+
+/** The pools of one role. All of them fit the heap when they are full at once. */
+public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
+  /** No other server code reads the heap's size. */
+  public static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** The rest is for metadata caches, connections and the garbage collector. */
+  private static final int MAX_PERCENT = 90;
+
+  public static final MemoryPlan INGEST =
+      new MemoryPlan(
+          MemoryPool.SMALL_RESPONSES,
+          Set.of(
+              MemoryPool.API_REQUESTS,
+              MemoryPool.HELD_BATCHES,
+              MemoryPool.SMALL_ENCODERS,
+              MemoryPool.LARGE_ENCODERS,
+              MemoryPool.DEDUPLICATION,
+              MemoryPool.UNCONFIRMED_BATCHES,
+              MemoryPool.RETAINED_RECORDS,
+              MemoryPool.LOG_SEND_BUFFERS));
+
+  public static final MemoryPlan LOG =
+      new MemoryPlan(
+          MemoryPool.SMALL_RESPONSES, Set.of(MemoryPool.API_REQUESTS, MemoryPool.JOURNAL_BUFFER));
+
+  public static final MemoryPlan QUERY =
+      new MemoryPlan(
+          MemoryPool.LARGE_RESPONSES,
+          Set.of(
+              MemoryPool.API_REQUESTS,
+              MemoryPool.REPLICA_BATCHES,
+              MemoryPool.MERGES,
+              MemoryPool.QUERIES));
+
+  public static final MemoryPlan JOB =
+      new MemoryPlan(
+          MemoryPool.SMALL_RESPONSES, Set.of(MemoryPool.API_REQUESTS, MemoryPool.HELD_BATCHES));
+
+  public static final MemoryPlan CONTROLLER =
+      new MemoryPlan(MemoryPool.LARGE_RESPONSES, Set.of(MemoryPool.API_REQUESTS));
+
+  public MemoryPlan {
+    int percent = responses.percent() + otherPools.stream().mapToInt(MemoryPool::percent).sum();
+    if (percent > MAX_PERCENT) {
+      throw new IllegalArgumentException(
+          "pools %s and %s take %d%% of the heap; the limit is %d%%"
+              .formatted(responses, otherPools, percent, MAX_PERCENT));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.baton.common;
+
+/** A bounded use of the heap, with its share. {@link MemoryPlan} lists the pools of each role. */
+public enum MemoryPool {
+  /** Bodies of HTTP requests other than ingest. */
+  API_REQUESTS(2),
+  /** Unread responses on a node that serves no events. */
+  SMALL_RESPONSES(1),
+  /** Unread query results, exports and administrative lists. */
+  LARGE_RESPONSES(10),
+
+  /** Requests and their batches, from the first byte until the writer's ack. */
+  HELD_BATCHES(16),
+  /** The buffers of the threads that encode ordinary requests. */
+  SMALL_ENCODERS(4),
+  /** The buffers of the threads that encode requests up to the size limit. */
+  LARGE_ENCODERS(40),
+  /** Batch IDs of writers and standbys. */
+  DEDUPLICATION(12),
+  /** Batches that writers have accepted, and that the log has not confirmed. */
+  UNCONFIRMED_BATCHES(5),
+  /** Confirmed records that writers keep for an evacuation. */
+  RETAINED_RECORDS(7),
+  /** The send buffers of the log clusters' clients. */
+  LOG_SEND_BUFFERS(3),
+
+  /** A bookie's recent entries. */
+  JOURNAL_BUFFER(25),
+
+  /** Half for unflushed batches, and half for flushed ones that queries still read. */
+  REPLICA_BATCHES(32),
+  /** Merges of data files. */
+  MERGES(20),
+  /** The state of queries in progress. */
+  QUERIES(25);
+
+  private final int percent;
+
+  MemoryPool(int percent) {
+    this.percent = percent;
+  }
+
+  /** Returns the pool's size in this process. */
+  public long limitBytes() {
+    return limitBytes(MemoryPlan.HEAP_BYTES);
+  }
+
+  public long limitBytes(long heapBytes) {
+    return heapBytes / 100 * percent;
+  }
+
+  int percent() {
+    return percent;
+  }
+}
