@@ -1,5 +1,6 @@
 package dev.baton.logclient;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
@@ -22,9 +23,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PartitionForwarder {
   private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
-  private static final long MIN_BACKOFF_MS = 5;
+
   private static final long CHECK_INTERVAL_MS = 100;
   private static final long LOOKUP_AFTER_MS = 700;
+  private static final Backoff BACKOFF = new Backoff(5, CHECK_INTERVAL_MS);
 
   /** A batch, and the monotonic times at which it arrived and after which it is never sent. */
   record HeldBatch(Batch batch, long arrivalMs, long deadlineMs, CompletableFuture<Position> ack) {}
@@ -45,7 +47,7 @@ final class PartitionForwarder {
   /** Rises whenever the batches in flight return to {@link #unsent}. */
   private long generation;
 
-  private long backoffMs;
+  private int failureCount;
   private long nextSendMs = Long.MIN_VALUE;
   private long logTimeMs;
   private String lastProblem = "it has no writer yet";
@@ -89,14 +91,14 @@ final class PartitionForwarder {
 
   private boolean hasSendCapacity() {
     return !target.equals(Ownership.UNKNOWN)
-        && (inFlight.isEmpty() || (backoffMs == 0 && bytesInFlight < MAX_BYTES_IN_FLIGHT));
+        && (inFlight.isEmpty() || (failureCount == 0 && bytesInFlight < MAX_BYTES_IN_FLIGHT));
   }
 
   private void updateTarget() {
     Ownership ownership = directory.getOwnership(partition);
     if (!ownership.writer().equals(target.writer())) {
       requeueBatches();
-      backoffMs = 0;
+      failureCount = 0;
       nextSendMs = Long.MIN_VALUE;
       lastProblem = "";
     }
@@ -129,7 +131,7 @@ final class PartitionForwarder {
         if (sentGeneration == generation) {
           inFlight.remove(held);
           bytesInFlight -= held.batch().payload().length;
-          backoffMs = 0;
+          failureCount = 0;
           lastProblem = "";
         }
         held.ack().complete(acked.position());
@@ -138,8 +140,7 @@ final class PartitionForwarder {
         directory.offerOwnership(partition, retry.ownership());
         if (sentGeneration == generation) {
           requeueBatches();
-          backoffMs = Math.clamp(2 * backoffMs, MIN_BACKOFF_MS, CHECK_INTERVAL_MS);
-          nextSendMs = loop.monotonicMs() + backoffMs;
+          nextSendMs = loop.monotonicMs() + BACKOFF.computeDelayMs(++failureCount);
           lastProblem = retry.reason();
         }
       }

@@ -8,8 +8,9 @@ public interface PartitionCursor extends Service {
   /**
    * Completes with the next few MiB at most, or one larger batch; about once a second on an idle
    * partition. At most one call may be outstanding. Transient faults are retried without limit. It
-   * fails only with {@link LogMismatchException}, or by cancellation after {@link #close()}. It
-   * completes on a shared thread, so callers move heavy work to their own.
+   * fails only with {@link LogMismatchException} or {@code UnsupportedVersionException}, or by
+   * cancellation after {@link #close()}. It completes on a shared thread, so callers move heavy
+   * work to their own.
    */
   CompletableFuture<ReadResult> readNext();
 }

@@ -9,6 +9,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.InMemorySegmentStore;
 import dev.baton.log.segment.SegmentAppender;
@@ -160,14 +161,8 @@ public final class FakeCluster {
     Segment successor = segments.removeLast();
     Segment sealed = segments.removeLast();
     segments.add(
-        new Segment(
-            sealed.id(),
-            sealed.logCluster(),
-            sealed.writer(),
-            false,
-            createCheckpoint(sealed.id().epoch(), 100)));
-    segments.add(
-        new Segment(successor.id(), successor.logCluster(), successor.writer(), false, null));
+        sealed.withState(new SegmentState.Sealed(createCheckpoint(sealed.id().epoch(), 100))));
+    segments.add(successor.withState(new SegmentState.Open()));
     putEntry(Tables.ROUTES, partition, new Route(partition, route.nextEpoch(), segments));
   }
 
@@ -197,6 +192,11 @@ public final class FakeCluster {
     SegmentId id = new SegmentId(partition, epoch, 7);
     SegmentAppender appender = stores.get(logCluster).createSegment(id).join();
     IntStream.range(0, 100).forEach(_ -> appender.appendRecord(new byte[1]));
-    return new Segment(id, logCluster, "ingest-1", isPending, null);
+    return new Segment(
+        id,
+        logCluster,
+        "ingest-1",
+        isPending ? new SegmentState.Pending() : new SegmentState.Open(),
+        null);
   }
 }

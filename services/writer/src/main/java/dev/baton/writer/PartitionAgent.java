@@ -1,5 +1,6 @@
 package dev.baton.writer;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.ConflictException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
@@ -39,8 +40,7 @@ import org.slf4j.event.Level;
 final class PartitionAgent {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionAgent.class);
   private static final long SEAL_TIMEOUT_MS = 15_000;
-  private static final long BACKOFF_STEP_MS = 150;
-  private static final long MAX_BACKOFF_MS = 1_500;
+  private static final Backoff BACKOFF = new Backoff(150, 1_500);
   private static final int FAILURES_PER_LOG_MESSAGE = 60;
 
   sealed interface Phase {}
@@ -61,7 +61,7 @@ final class PartitionAgent {
   private CompletableFuture<StateDelta> sealReply = new CompletableFuture<>();
   private long answeredHeartbeatSentMs = Long.MIN_VALUE;
   private long droppedIdCount;
-  private long failureCount;
+  private int failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
   PartitionAgent(SupervisorContext host, int partition) {
@@ -282,9 +282,8 @@ final class PartitionAgent {
     if (action == AcquisitionPolicy.Action.TAKE_OVER) {
       policy.suspectIsolation();
     }
-    long backoffMs = Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS);
     nextAttemptMs =
-        host.loop().monotonicMs() + host.writers().random().nextLong(backoffMs / 2, backoffMs);
+        host.loop().monotonicMs() + BACKOFF.drawDelayMs(failureCount, host.writers().random());
   }
 
   private void handleWriterStop(Segment latest) {

@@ -104,10 +104,10 @@ public final class PartitionSupervisor {
     }
     if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
       detectIsolation();
-      budget.adjustCopies(agents);
-      endpoints.setWindowLimit(budget.computeLimitPerWindow(agents));
+      WindowBudget.Usage usage = budget.adjustCopies(agents);
+      endpoints.setWindowLimit(usage.maxIdCountPerWindow());
       sendHeartbeats();
-      publishStatus();
+      publishStatus(usage.idCount());
     }
     if (!stopped.isDone()) {
       host.loop().schedule(DetectorClock.TICK_MS, this::runTick);
@@ -151,7 +151,7 @@ public final class PartitionSupervisor {
     standbyLookups.sendRequests();
   }
 
-  private void publishStatus() {
+  private void publishStatus(long idCount) {
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionAgent agent : agents) {
       agent
@@ -172,7 +172,7 @@ public final class PartitionSupervisor {
             unroutedCount == 0
                 ? List.of()
                 : List.of(unroutedCount + " partitions have no route yet"),
-            WindowBudget.summarizeWindows(agents).getSum());
+            idCount);
   }
 
   private void maybeFinishStop(long nowMs) {

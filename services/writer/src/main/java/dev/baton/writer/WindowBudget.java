@@ -11,9 +11,21 @@ record WindowBudget(long maxIdCount) {
   private static final double DROP_THRESHOLD = 0.9;
   private static final double RESUME_THRESHOLD = 0.8;
 
-  /** Drops as many copies as needed, or resumes one that fits. */
-  void adjustCopies(List<PartitionAgent> agents) {
-    long idCount = summarizeWindows(agents).getSum();
+  /** The IDs that a node holds, and the size up to which each of its windows may grow. */
+  record Usage(long idCount, long maxIdCountPerWindow) {}
+
+  /**
+   * Drops as many copies as needed, or resumes one that fits. Once the windows fill the budget,
+   * only those below the mean size may grow.
+   */
+  Usage adjustCopies(List<PartitionAgent> agents) {
+    LongSummaryStatistics windows =
+        agents.stream()
+            .mapToLong(agent -> agent.state().window().idCount())
+            .filter(count -> count > 0)
+            .summaryStatistics();
+    long idCount = windows.getSum();
+    long windowCount = windows.getCount();
     long freeIdCount = (long) (RESUME_THRESHOLD * maxIdCount) - idCount;
     agents.stream()
         .filter(agent -> agent.droppedIdCount() > 0 && agent.droppedIdCount() < freeIdCount)
@@ -21,22 +33,12 @@ record WindowBudget(long maxIdCount) {
         .ifPresent(PartitionAgent::resumeWindowReplication);
     for (PartitionAgent agent : agents) {
       if (idCount >= DROP_THRESHOLD * maxIdCount && agent.isSecondStandby()) {
-        idCount -= agent.state().window().idCount();
+        int droppedIdCount = agent.state().window().idCount();
+        idCount -= droppedIdCount;
+        windowCount -= droppedIdCount > 0 ? 1 : 0;
         agent.stopWindowReplication();
       }
     }
-  }
-
-  /** Once the windows fill the budget, only those below the mean size may grow. */
-  long computeLimitPerWindow(List<PartitionAgent> agents) {
-    LongSummaryStatistics idCounts = summarizeWindows(agents);
-    return idCounts.getSum() < maxIdCount ? maxIdCount : maxIdCount / idCounts.getCount();
-  }
-
-  static LongSummaryStatistics summarizeWindows(List<PartitionAgent> agents) {
-    return agents.stream()
-        .mapToLong(agent -> agent.state().window().idCount())
-        .filter(count -> count > 0)
-        .summaryStatistics();
+    return new Usage(idCount, idCount < maxIdCount ? maxIdCount : maxIdCount / windowCount);
   }
 }

@@ -2,7 +2,6 @@ package dev.baton.logclient.protocol;
 
 import dev.baton.log.Batch;
 import dev.baton.log.format.BinaryFields;
-import dev.baton.log.format.BinaryValue;
 import java.nio.ByteBuffer;
 
 /**
@@ -12,7 +11,7 @@ import java.nio.ByteBuffer;
  *     so a request that a paused process delivers late cannot outlive the deduplication window.
  */
 public record AppendRequest(int partition, SendOrder order, long logTimeMs, Batch batch)
-    implements BinaryValue {
+    implements ProducerRequest {
   static AppendRequest readFrom(ByteBuffer buffer) {
     return new AppendRequest(
         buffer.getInt(),

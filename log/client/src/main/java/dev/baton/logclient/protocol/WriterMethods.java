@@ -14,8 +14,8 @@ import java.util.function.Function;
  * The calls that ingest nodes serve. A list of requests gets a list of replies in the same order.
  */
 public final class WriterMethods {
-  /** The first byte of a lookup. An append starts with its partition, which is not negative. */
-  static final byte LOOKUP_TAG = -1;
+  private static final Codec<ProducerRequest.Lookup> LOOKUP_CODEC =
+      createCodec(ProducerRequest.Lookup::readFrom);
 
   public static final RpcMethod<AppendRequest, AppendReply> APPEND =
       new RpcMethod<>(
@@ -31,12 +31,8 @@ public final class WriterMethods {
       new RpcMethod<>(
           APPEND.name(),
           new Codec<>(
-              requests ->
-                  encodeMessage(
-                      1 + BinaryFields.measureList(requests),
-                      buffer -> BinaryFields.writeList(buffer.put(LOOKUP_TAG), requests)),
-              bytes ->
-                  BinaryFields.readList(ByteBuffer.wrap(bytes).position(1), TailRequest::readFrom)),
+              requests -> LOOKUP_CODEC.encoder().apply(new ProducerRequest.Lookup(requests)),
+              bytes -> LOOKUP_CODEC.decoder().apply(bytes).requests()),
           createListCodec(TailReply::readFrom));
 
   public static final RpcMethod<List<TailRequest>, List<TailReply>> TAIL =

@@ -12,6 +12,7 @@ import dev.baton.node.NodeContext;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +54,12 @@ public final class WriterTransport {
     node.rpc()
         .addMethod(
             new RpcMethod<>(WriterMethods.APPEND.name(), Codec.BYTES, Codec.BYTES),
-            request ->
-                request[0] == WriterMethods.LOOKUP_TAG
-                    ? handleEncodedRequest(WriterMethods.LOOKUP, request)
-                    : handleEncodedRequest(WriterMethods.APPEND, request));
+            bytes ->
+                switch (ProducerRequest.readFrom(ByteBuffer.wrap(bytes))) {
+                  case AppendRequest append -> handleAndEncode(WriterMethods.APPEND, append);
+                  case ProducerRequest.Lookup lookup ->
+                      handleAndEncode(WriterMethods.LOOKUP, lookup.requests());
+                });
   }
 
   public <Q, R> CompletableFuture<R> callNode(
@@ -89,10 +92,7 @@ public final class WriterTransport {
     localHandlers.put(method, handlerOnLoop);
   }
 
-  private <Q, R> CompletableFuture<byte[]> handleEncodedRequest(
-      RpcMethod<Q, R> method, byte[] request) {
-    return getLocalHandler(method)
-        .apply(method.requestCodec().decoder().apply(request))
-        .thenApply(method.replyCodec().encoder());
+  private <Q, R> CompletableFuture<byte[]> handleAndEncode(RpcMethod<Q, R> method, Q request) {
+    return getLocalHandler(method).apply(request).thenApply(method.replyCodec().encoder());
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.log.format;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
@@ -38,10 +39,13 @@ public final class RecordCodec {
         || buffer.getInt(bytes.length - Integer.BYTES) != computeCrc(buffer)) {
       throw describeCorruption(segment, record, "fails its checksum");
     }
-    byte version = buffer.get();
+    int version = Byte.toUnsignedInt(buffer.get());
+    if (version > VERSION) {
+      throw new UnsupportedVersionException(
+          "record %d of segment %s".formatted(record.offset(), segment), "version " + version);
+    }
     if (version != VERSION) {
-      throw describeCorruption(
-          segment, record, "has version " + version + "; this release reads version " + VERSION);
+      throw describeCorruption(segment, record, "has version " + version);
     }
     byte kind = buffer.get();
     return switch (kind) {

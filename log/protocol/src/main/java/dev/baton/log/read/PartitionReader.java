@@ -4,6 +4,7 @@ import dev.baton.common.Cancellable;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.EventLoop;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LogMismatchException;
@@ -119,8 +120,8 @@ public final class PartitionReader implements PartitionCursor {
       if (pendingRead != null) {
         serveRead(pendingRead);
       }
-    } catch (LogMismatchException mismatch) {
-      stopReading(mismatch);
+    } catch (LogMismatchException | UnsupportedVersionException failure) {
+      stopReading(failure);
     } catch (CorruptDataException corruption) {
       stopReading(prefix.createMismatchException(String.valueOf(corruption.getMessage())));
     }

@@ -23,7 +23,7 @@ public record Route(int partition, int nextEpoch, List<Segment> segments) {
 
   /** Returns the successor of a handoff in progress. */
   public Optional<Segment> pendingSegment() {
-    return Optional.of(segments.getLast()).filter(Segment::pending);
+    return Optional.of(segments.getLast()).filter(Segment::isPending);
   }
 
   public boolean hasPending(SegmentId id) {
@@ -35,14 +35,13 @@ public record Route(int partition, int nextEpoch, List<Segment> segments) {
    */
   public Route withPending(Segment successor) {
     List<Segment> changed = new ArrayList<>(segments);
-    changed.add(
-        new Segment(successor.id(), successor.logCluster(), successor.writer(), true, null));
+    changed.add(successor.withState(new SegmentState.Pending()));
     return new Route(partition, successor.id().epoch() + 1, changed);
   }
 
   public Route withoutPending() {
     return new Route(
-        partition, nextEpoch, segments.stream().filter(segment -> !segment.pending()).toList());
+        partition, nextEpoch, segments.stream().filter(segment -> !segment.isPending()).toList());
   }
 
   /**
@@ -55,7 +54,7 @@ public record Route(int partition, int nextEpoch, List<Segment> segments) {
       throw new IllegalArgumentException(
           "end " + end.position() + " is not in segment " + sealed.id());
     }
-    changed.add(new Segment(sealed.id(), sealed.logCluster(), sealed.writer(), false, end));
+    changed.add(sealed.withState(new SegmentState.Sealed(end)));
     changed.add(successor);
     return new Route(partition, successor.id().epoch() + 1, changed);
   }

@@ -1,5 +1,7 @@
 package dev.baton.log.route;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.segment.SegmentId;
 import org.jspecify.annotations.Nullable;
@@ -8,13 +10,74 @@ import org.jspecify.annotations.Nullable;
  * One epoch of a partition.
  *
  * @param writer the name of the ingest node that created the segment
- * @param pending prepared as a successor; its predecessor's marker may or may not exist
- * @param end present once sealed; its offset is the segment's end
+ * @param copy present if a consumer still needed the segment after its log cluster failed
  */
 public record Segment(
-    SegmentId id, String logCluster, String writer, boolean pending, @Nullable Checkpoint end) {
-  /** Returns a segment that is neither pending nor sealed. */
+    SegmentId id,
+    String logCluster,
+    String writer,
+    SegmentState state,
+    @Nullable SegmentCopy copy) {
+  /** The JSON form. The fields after {@code end} need feature level 2. */
+  record Stored(
+      SegmentId id,
+      String logCluster,
+      String writer,
+      boolean pending,
+      @Nullable Checkpoint end,
+      @Nullable String evacuationReason,
+      @Nullable Boolean abandoned,
+      @Nullable SegmentCopy copy) {
+    SegmentState toState() {
+      if (end == null) {
+        return pending ? new SegmentState.Pending() : new SegmentState.Open();
+      }
+      if (Boolean.TRUE.equals(abandoned)) {
+        return new SegmentState.Abandoned(end);
+      }
+      return evacuationReason == null
+          ? new SegmentState.Sealed(end)
+          : new SegmentState.Evacuated(end, evacuationReason);
+    }
+  }
+
   public static Segment ofOpen(SegmentId id, String logCluster, String writer) {
-    return new Segment(id, logCluster, writer, false, null);
+    return new Segment(id, logCluster, writer, new SegmentState.Open(), null);
+  }
+
+  public boolean isPending() {
+    return state instanceof SegmentState.Pending;
+  }
+
+  /** Returns the recorded end, or null while the segment is pending or open. */
+  public @Nullable Checkpoint end() {
+    return state instanceof SegmentState.Ended ended ? ended.end() : null;
+  }
+
+  public Segment withState(SegmentState newState) {
+    return new Segment(id, logCluster, writer, newState, copy);
+  }
+
+  public Segment withCopy(SegmentCopy newCopy) {
+    return new Segment(id, logCluster, writer, state, newCopy);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Segment fromStored(Stored stored) {
+    return new Segment(
+        stored.id(), stored.logCluster(), stored.writer(), stored.toState(), stored.copy());
+  }
+
+  @JsonValue
+  Stored toStored() {
+    return new Stored(
+        id,
+        logCluster,
+        writer,
+        isPending(),
+        end(),
+        state instanceof SegmentState.Evacuated evacuated ? evacuated.reason() : null,
+        state instanceof SegmentState.Abandoned ? true : null,
+        copy);
   }
 }

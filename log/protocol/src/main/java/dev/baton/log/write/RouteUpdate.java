@@ -1,5 +1,6 @@
 package dev.baton.log.write;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Versioned;
 import dev.baton.log.route.Guard;
@@ -16,13 +17,14 @@ import java.util.function.UnaryOperator;
  * apply. A change that adds a segment is also guarded against the retirement of its log cluster.
  */
 final class RouteUpdate {
-  private static final long RETRY_DELAY_MS = 100;
+  private static final Backoff BACKOFF = new Backoff(25, 100);
 
   private final WriterContext context;
   private final int partition;
   private final UnaryOperator<Route> change;
   private final List<Guard> guards;
   private final CompletableFuture<Versioned<Route>> result = new CompletableFuture<>();
+  private int failureCount;
 
   private RouteUpdate(
       WriterContext context, int partition, List<Guard> guards, UnaryOperator<Route> change) {
@@ -59,12 +61,15 @@ final class RouteUpdate {
   /** Repeats {@link #readRoute} until it succeeds, and completes on the context's loop. */
   static CompletableFuture<Versioned<Route>> awaitRoute(WriterContext context, int partition) {
     CompletableFuture<Versioned<Route>> route = new CompletableFuture<>();
-    retryRead(context, partition, route);
+    retryRead(context, partition, 1, route);
     return route;
   }
 
   private static void retryRead(
-      WriterContext context, int partition, CompletableFuture<Versioned<Route>> route) {
+      WriterContext context,
+      int partition,
+      int attemptNumber,
+      CompletableFuture<Versioned<Route>> route) {
     context
         .loop()
         .onCompletion(
@@ -73,7 +78,9 @@ final class RouteUpdate {
             _ ->
                 context
                     .loop()
-                    .schedule(RETRY_DELAY_MS, () -> retryRead(context, partition, route)));
+                    .schedule(
+                        BACKOFF.computeDelayMs(attemptNumber),
+                        () -> retryRead(context, partition, attemptNumber + 1, route)));
   }
 
   private void applyChange(Versioned<Route> base) {
@@ -101,7 +108,9 @@ final class RouteUpdate {
                 context
                     .loop()
                     .schedule(
-                        failure instanceof ConflictException ? 0 : RETRY_DELAY_MS,
+                        failure instanceof ConflictException
+                            ? 0
+                            : BACKOFF.computeDelayMs(++failureCount),
                         () -> resolveFailure(base.version(), failure)));
   }
 

@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the deduplication window into the log in paced slices, so that the recovery start
  * advances. A snapshot begins in each new segment. Later ones wait for the interval, and until the
- * log that they release is several times their own size. Confined to the writer's loop.
+ * log that they release is several times their own size. A burst starts one early, because a disk
+ * that fills up can be trimmed only to the last snapshot. Confined to the writer's loop.
  */
 final class SnapshotSchedule {
   private static final long SLICE_INTERVAL_MS = 100;
   private static final int MAX_SLICE_COUNT = 75;
   private static final int MIN_SLICE_ID_COUNT = 1024;
   private static final int MIN_RELEASED_BYTES_PER_ID = 4 * BinaryFields.BATCH_ID_BYTES;
+
+  /** Limits early snapshots to 1/64 of the log's bytes. */
+  private static final int BURST_BYTES_PER_ID = 64 * BinaryFields.BATCH_ID_BYTES;
+
+  private static final int MIN_BURST_BYTES = 128 << 10;
 
   /** What a record costs to keep and to replay beyond its batches, so that heartbeats count too. */
   private static final int RECORD_COST_BYTES = 4096;
@@ -32,7 +38,8 @@ final class SnapshotSchedule {
   private long endIndex;
   private long nextSliceMs;
   private long nextSnapshotMs;
-  private long bytesSinceStart;
+  private long batchBytesSinceStart;
+  private long recordCountSinceStart;
 
   SnapshotSchedule(WriterContext context, PartitionState state) {
     this.context = context;
@@ -56,20 +63,19 @@ final class SnapshotSchedule {
     nextIndex = 0;
     nextSliceMs = nowMs;
     nextSnapshotMs = nowMs + context.random().nextLong(intervalMs * 3 / 4, intervalMs * 5 / 4);
-    bytesSinceStart = 0;
+    batchBytesSinceStart = 0;
+    recordCountSinceStart = 0;
   }
 
   void countBatchBytes(int byteCount) {
-    bytesSinceStart += byteCount;
+    batchBytesSinceStart += byteCount;
   }
 
   /** Returns the IDs that the next group must carry; usually none. */
   List<IdRun> takeSlice(long nowMs) {
-    bytesSinceStart += RECORD_COST_BYTES;
+    recordCountSinceStart++;
     int idCount = state.window().idCount();
-    if (snapshotStart == null
-        && nowMs >= nextSnapshotMs
-        && bytesSinceStart >= (long) idCount * MIN_RELEASED_BYTES_PER_ID) {
+    if (snapshotStart == null && isSnapshotDue(nowMs, idCount)) {
       beginSnapshot(nowMs);
     }
     if (snapshotStart == null || nowMs < nextSliceMs) {
@@ -89,5 +95,12 @@ final class SnapshotSchedule {
       snapshotStart = null;
     }
     return slice;
+  }
+
+  private boolean isSnapshotDue(long nowMs, long idCount) {
+    return nowMs >= nextSnapshotMs
+        ? batchBytesSinceStart + recordCountSinceStart * RECORD_COST_BYTES
+            >= idCount * MIN_RELEASED_BYTES_PER_ID
+        : batchBytesSinceStart >= Math.max(MIN_BURST_BYTES, idCount * BURST_BYTES_PER_ID);
   }
 }

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
@@ -50,6 +53,19 @@ class RecordCodecTest {
         }
       }
     }
+  }
+
+  @Test
+  void newerVersionIsNotCorruption() {
+    byte[] bytes = RecordCodec.encodeRecord(RECORDS.getFirst());
+    bytes[0] = 2;
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, bytes.length - Integer.BYTES);
+    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, (int) crc.getValue());
+
+    assertThatThrownBy(() -> decodeBytes(bytes))
+        .isInstanceOf(UnsupportedVersionException.class)
+        .hasMessageContaining("version 2");
   }
 
   private static LogRecord decodeBytes(byte[] bytes) {

@@ -159,4 +159,20 @@ class DeduplicationTest {
                 .toList()));
     scenario.workload.finishAndCheck();
   }
+
+  @Test
+  void burstShorterThanTheSnapshotIntervalCanBeTrimmed() {
+    List<History.Submission> burst = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      burst.add(scenario.sendBatch("ingest-0", 50_000));
+      scenario.simulation.advanceTime(20);
+    }
+
+    assertThat(scenario.getWriterStatus().recoveryStart()).isGreaterThan(burst.get(160).lowestAck);
+    scenario.trimToRecoveryStart();
+    scenario.cluster.ingestNames().forEach(scenario.cluster::startNode);
+    scenario.awaitResult(
+        scenario.history.resendBatch(scenario.getLog("ingest-2"), burst.getFirst()));
+    scenario.workload.finishAndCheck();
+  }
 }

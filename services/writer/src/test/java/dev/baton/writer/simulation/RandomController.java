@@ -145,7 +145,7 @@ final class RandomController {
         last.logCluster().equals(route.segments().get(route.segments().size() - 2).logCluster());
     simulation.checkInvariant(
         "OnlyTheCurrentSwitchMovesPartitions",
-        staysOnCluster || (last.pending() && last.logCluster().equals(target)),
+        staysOnCluster || (last.isPending() && last.logCluster().equals(target)),
         detail);
   }
 
