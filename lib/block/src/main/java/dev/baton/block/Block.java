@@ -1,8 +1,12 @@
 package dev.baton.block;
 
 import dev.baton.common.CorruptDataException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,7 @@ public final class Block {
   private static final int PREFETCH_BYTES = 20 << 10;
 
   private static final int BORROWED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_CACHED_FIELD_COUNT = 8;
 
   /** Stays in the processor's cache, unlike a new array for each read from a file. */
   private static final ThreadLocal<byte[]> BORROWED_BUFFERS =
@@ -32,6 +37,11 @@ public final class Block {
   private final int[] entryOffsets;
   private final int[] nameOffsets;
   private final int[] nameTags;
+  private final boolean hasJsonColumn;
+
+  /** A query or a rule set often uses one nested field several times. */
+  private final Map<ByteBuffer, List<Column>> nestedFields = new ConcurrentHashMap<>();
+
   private volatile @Nullable ByteReader sharedText;
 
   /** {@code prefix} has the first bytes of the block, at least its header. */
@@ -59,6 +69,7 @@ public final class Block {
             ? prefix
             : readRange(0, chunksStart, false);
     verifyChecksum(directory, Integer.BYTES, chunksStart, Bytes.getInt(directory, 0));
+    BlockHeader.checkVersion(directory);
 
     ByteReader entries = new ByteReader(directory, BlockHeader.BYTES);
     int columnCount = entries.readCount();
@@ -66,6 +77,7 @@ public final class Block {
     nameOffsets = new int[columnCount];
     nameTags = new int[columnCount];
     indexEntries(entries);
+    hasJsonColumn = IntStream.range(0, columnCount).anyMatch(this::isJsonColumn);
   }
 
   /** Opens {@code encoded}, which must not change afterwards. */
@@ -117,8 +129,59 @@ public final class Block {
     return getColumn(BlockFormat.SAMPLE_RATE_COLUMN);
   }
 
-  /** Returns a field's columns: one for each type that it has here. Their rows are disjoint. */
+  /**
+   * Returns the sparse string column with the exact text of the times that the time column clamps.
+   */
+  public Column exactTimeColumn() {
+    return getColumn(BlockFormat.EXACT_TIME_COLUMN);
+  }
+
+  /**
+   * Returns a field's columns, whose rows are disjoint. A name with dots also denotes a member of
+   * an object, so a type may have two columns.
+   */
   public List<Column> findColumns(byte[] utf8Name) {
+    List<Column> stored = findStoredColumns(utf8Name);
+    List<Column> parents = hasJsonColumn ? findParentColumns(utf8Name) : List.of();
+    if (parents.isEmpty()) {
+      return stored;
+    }
+    ByteBuffer key = ByteBuffer.wrap(utf8Name.clone());
+    if (nestedFields.size() >= MAX_CACHED_FIELD_COUNT && !nestedFields.containsKey(key)) {
+      nestedFields.clear();
+    }
+    return nestedFields.computeIfAbsent(
+        key, _ -> NestedColumns.resolveField(utf8Name, rowCount(), stored, parents));
+  }
+
+  /** Returns the JSON columns whose name and a dot begin {@code utf8Name}. */
+  private List<Column> findParentColumns(byte[] utf8Name) {
+    List<Column> parents = new ArrayList<>();
+    for (int i = BlockFormat.SYSTEM_COLUMN_COUNT; i < entryOffsets.length; i++) {
+      if (isJsonColumn(i)) {
+        Column column = getColumn(i);
+        int dotIndex = column.nameLength;
+        if (dotIndex < utf8Name.length
+            && utf8Name[dotIndex] == '.'
+            && Arrays.equals(
+                utf8Name,
+                0,
+                dotIndex,
+                column.nameBytes,
+                column.nameOffset,
+                column.nameOffset + dotIndex)) {
+          parents.add(column);
+        }
+      }
+    }
+    return parents;
+  }
+
+  private boolean isJsonColumn(int index) {
+    return (directory[entryOffsets[index]] & BlockFormat.TYPE_MASK) == ValueType.JSON.code;
+  }
+
+  private List<Column> findStoredColumns(byte[] utf8Name) {
     List<Column> found = new ArrayList<>(1);
     int nameTag = BlockFormat.computeNameTag(utf8Name, 0, utf8Name.length);
     for (int i = BlockFormat.SYSTEM_COLUMN_COUNT; i < nameTags.length; i++) {
@@ -131,7 +194,10 @@ public final class Block {
     return found;
   }
 
-  /** Returns the columns of all fields, in no particular order. Each has at least one value. */
+  /**
+   * Returns the columns of all top-level fields, in no particular order. Each has at least one
+   * value.
+   */
   public List<Column> listColumns() {
     return IntStream.range(BlockFormat.SYSTEM_COLUMN_COUNT, columnCount())
         .mapToObj(this::getColumn)

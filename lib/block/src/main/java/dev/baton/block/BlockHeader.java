@@ -1,6 +1,7 @@
 package dev.baton.block;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 
 /**
  * What is known of a block without decoding it.
@@ -11,6 +12,8 @@ public record BlockHeader(int rowCount, long minTimeNs, long maxTimeNs, int deco
   /** The size of the stored header, which ends with three lengths and the text's checksum. */
   static final int BYTES = 46;
 
+  private static final int VERSION_OFFSET = 5;
+
   /** Parses and verifies the header of {@code block}, or throws {@link CorruptDataException}. */
   public static BlockHeader parse(byte[] block) {
     checkLength(block.length);
@@ -18,6 +21,7 @@ public record BlockHeader(int rowCount, long minTimeNs, long maxTimeNs, int deco
     BlockHeader header = readFrom(input);
     int chunksStart = Math.clamp((long) BYTES + input.readInt(), BYTES, block.length);
     Block.verifyChecksum(block, Integer.BYTES, chunksStart, Bytes.getInt(block, 0));
+    checkVersion(block);
     return header;
   }
 
@@ -27,15 +31,22 @@ public record BlockHeader(int rowCount, long minTimeNs, long maxTimeNs, int deco
     }
   }
 
+  /** Call it after verifying the checksum, which tells a newer version from a damaged byte. */
+  static void checkVersion(byte[] block) {
+    int version = Byte.toUnsignedInt(block[VERSION_OFFSET]);
+    if (version != BlockFormat.VERSION) {
+      throw new UnsupportedVersionException("a block", "version " + version);
+    }
+  }
+
   static BlockHeader readFrom(ByteReader input) {
     input.skipBytes(Integer.BYTES);
     int magic = input.readByte();
-    int version = input.readByte();
-    if (magic != BlockFormat.MAGIC || version != BlockFormat.VERSION) {
+    if (magic != BlockFormat.MAGIC) {
       throw new CorruptDataException(
-          "a block has magic %d and version %d; this release reads magic %d and version %d"
-              .formatted(magic, version, BlockFormat.MAGIC, BlockFormat.VERSION));
+          "a block has magic %d instead of %d".formatted(magic, BlockFormat.MAGIC));
     }
+    input.skipBytes(1);
     return new BlockHeader(input.readInt(), input.readLong(), input.readLong(), input.readInt());
   }
 

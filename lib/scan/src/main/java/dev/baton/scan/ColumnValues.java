@@ -1,6 +1,8 @@
 package dev.baton.scan;
 
 import dev.baton.block.Column;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that one column has in the rows of a {@link RowSelection}. The first {@link #size()}
@@ -42,6 +44,15 @@ public final class ColumnValues {
   /** Returns the dictionary codes of a string or JSON column. */
   public int[] codes() {
     return codes;
+  }
+
+  /** Returns the distinct {@link #codes}. */
+  BitSet collectCodes() {
+    BitSet distinct = new BitSet();
+    for (int i = 0; i < size; i++) {
+      distinct.set(codes[i]);
+    }
+    return distinct;
   }
 
   void locateValues(Column column, int[] rows, int rowCount, int[] identity) {
@@ -93,6 +104,30 @@ public final class ColumnValues {
           column.gatherCodes(indexes, size, codes);
         }
       }
+    }
+  }
+
+  /** Replaces the content by those of {@code texts} whose number has the class {@code type}. */
+  void copyNumbers(
+      ColumnValues texts, @Nullable Number[] numbersByCode, Class<? extends Number> type) {
+    sparsePositions = Buffers.reserve(sparsePositions, texts.size);
+    longs = Buffers.reserve(longs, texts.size);
+    doubles = Buffers.reserve(doubles, texts.size);
+    positions = sparsePositions;
+    size = 0;
+    for (int i = 0; i < texts.size; i++) {
+      Number number = numbersByCode[texts.codes[i]];
+      if (number != null && type.isInstance(number)) {
+        positions[size] = texts.positions[i];
+        longs[size] = number.longValue();
+        doubles[size++] = number.doubleValue();
+      }
+    }
+  }
+
+  void markAll(byte[] matches) {
+    for (int i = 0; i < size; i++) {
+      matches[positions[i]] = 1;
     }
   }
 

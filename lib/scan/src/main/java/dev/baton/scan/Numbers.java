@@ -42,7 +42,7 @@ public final class Numbers {
 
   /** Returns the normalized number that {@code text} spells in decimal, or null. */
   static @Nullable Number parseNumber(String text) {
-    if (!DECIMAL.matcher(text).matches()) {
+    if (text.isEmpty() || text.charAt(0) > '9' || !DECIMAL.matcher(text).matches()) {
       return null;
     }
     BigDecimal decimal = new BigDecimal(text);
@@ -50,6 +50,14 @@ public final class Numbers {
     return decimal.compareTo(BigDecimal.valueOf(integer)) == 0
         ? Long.valueOf(integer)
         : normalize(decimal.doubleValue());
+  }
+
+  /** Returns the text of a filter's operand or of a number, which never has an exponent. */
+  static String formatValue(Object value) {
+    String text = value.toString();
+    return value instanceof Double && text.contains("E")
+        ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+        : text;
   }
 
   private static int compareMixed(long integer, double real) {

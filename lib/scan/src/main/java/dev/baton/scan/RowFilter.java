@@ -34,10 +34,7 @@ public final class RowFilter {
         }
         mightMatch = true;
         if (isExistence && column.type() != ValueType.JSON) {
-          ColumnValues values = rows.locateValues(column);
-          for (int i = 0; i < values.size(); i++) {
-            matches[values.positions()[i]] = 1;
-          }
+          rows.locateValues(column).markAll(matches);
         } else {
           matcher.markMatches(column, rows, matches);
         }

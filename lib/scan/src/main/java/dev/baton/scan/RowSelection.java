@@ -2,8 +2,12 @@ package dev.baton.scan;
 
 import dev.baton.block.Block;
 import dev.baton.block.Column;
+import dev.baton.block.StringDictionary;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subset of one block's rows, in ascending order, and the buffers for reading it. An index into
@@ -11,6 +15,7 @@ import java.util.BitSet;
  */
 public final class RowSelection {
   private final ColumnValues values = new ColumnValues();
+  private final ColumnValues parsedValues = new ColumnValues();
   private int[] identity = new int[0];
   private int[] rowBuffer = new int[0];
   private int[] cells = new int[0];
@@ -46,10 +51,60 @@ public final class RowSelection {
     }
   }
 
+  /**
+   * Of the rows whose time the time column clamps, keeps those from {@code startSeconds} and below
+   * {@code endSeconds}. All other rows stay.
+   */
+  public void retainExactTimes(Block block, long startSeconds, long endSeconds) {
+    Column column = block.exactTimeColumn();
+    if (size == 0 || column.valueCount() == 0) {
+      return;
+    }
+    StringDictionary dictionary = column.readDictionary();
+    ColumnValues times = readValues(column);
+    byte[] isOutside = clearMatches();
+    for (int i = 0; i < times.size(); i++) {
+      long seconds = Instant.parse(dictionary.getString(times.codes()[i])).getEpochSecond();
+      isOutside[times.positions()[i]] =
+          (byte) (seconds < startSeconds || seconds >= endSeconds ? 1 : 0);
+    }
+    retainMatches(isOutside, true);
+  }
+
   /** Decodes the selected values of {@code column}. The result is valid until the next read. */
   public ColumnValues readValues(Column column) {
     locateValues(column).decodeValues(column);
     return values;
+  }
+
+  /**
+   * Passes the selected numbers of {@code field} to the consumer for their type, in any number of
+   * calls. Text that spells a number counts as that number, as it does in filters.
+   */
+  public void readNumbers(
+      Block block, byte[] field, Consumer<ColumnValues> onLongs, Consumer<ColumnValues> onDoubles) {
+    for (Column column : block.findColumns(field)) {
+      switch (column.type()) {
+        case LONG -> onLongs.accept(readValues(column));
+        case DOUBLE -> onDoubles.accept(readValues(column));
+        case STRING, JSON -> {
+          @Nullable Number[] numbersByCode = parseEntries(column, readValues(column));
+          parsedValues.copyNumbers(values, numbersByCode, Long.class);
+          onLongs.accept(parsedValues);
+          parsedValues.copyNumbers(values, numbersByCode, Double.class);
+          onDoubles.accept(parsedValues);
+        }
+        case BOOLEAN -> {}
+      }
+    }
+  }
+
+  private static @Nullable Number[] parseEntries(Column column, ColumnValues texts) {
+    StringDictionary dictionary = column.readDictionary();
+    @Nullable Number[] numbersByCode = new Number[dictionary.size()];
+    texts.collectCodes().stream()
+        .forEach(code -> numbersByCode[code] = Numbers.parseNumber(dictionary.getString(code)));
+    return numbersByCode;
   }
 
   /** Like {@link #readValues}, but finds only the positions of the values. */

@@ -30,7 +30,7 @@ interface TextMatcher {
    * stored.
    */
   record Membership(Set<String> texts, List<byte[]> encodedTexts) implements TextMatcher {
-    private static final int MAX_LOOKUP_COUNT = 8;
+    private static final int MAX_LOOKUP_COUNT = 12;
 
     Membership(Set<String> texts) {
       this(texts, texts.stream().map(text -> text.getBytes(UTF_8)).toList());

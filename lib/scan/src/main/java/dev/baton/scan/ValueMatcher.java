@@ -6,9 +6,12 @@ import dev.baton.block.Column;
 import dev.baton.block.IntegerReader;
 import dev.baton.block.StringDictionary;
 import dev.baton.block.ValueType;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -26,39 +29,75 @@ import org.jspecify.annotations.Nullable;
 record ValueMatcher(
     NumberRange numberRange, @Nullable Predicate<Number> numberTest, TextMatcher textMatcher) {
 
+  private static final Set<String> NON_FINITE_TEXTS = Set.of("NaN", "Infinity", "-Infinity");
+
   static ValueMatcher ofFilter(Filter filter) {
     List<?> operands = filter.listOperands();
-    String text = operands.isEmpty() ? "" : operands.getFirst().toString();
+    String text = operands.isEmpty() ? "" : Numbers.formatValue(operands.getFirst());
+    boolean isId = IdNotations.isHexId(filter.column(), text);
+    String lowerCaseText = text.toLowerCase(Locale.ROOT);
     return switch (filter.op().removeNegation()) {
-      case EQUAL, IN -> ofMembership(operands);
-      case EXISTS, CONTAINS -> ofText(new TextMatcher.Substring(text));
-      case STARTS_WITH -> ofText(value -> value.startsWith(text));
-      case ENDS_WITH -> ofText(value -> value.endsWith(text));
+      case EQUAL, IN -> ofMembership(filter.column(), operands);
+      case EXISTS, CONTAINS ->
+          ofText(
+              isId
+                  ? value -> value.toLowerCase(Locale.ROOT).contains(lowerCaseText)
+                  : new TextMatcher.Substring(text));
+      case STARTS_WITH -> ofText(value -> value.regionMatches(isId, 0, text, 0, text.length()));
+      case ENDS_WITH ->
+          ofText(value ->
+              value.regionMatches(isId, value.length() - text.length(), text, 0, text.length()));
       default -> ofInequality(filter.op(), operands.getFirst());
     };
   }
 
   static ValueMatcher ofText(TextMatcher matcher) {
     return new ValueMatcher(
-        NumberRange.ALL, number -> matcher.matchesText(number.toString()), matcher);
+        NumberRange.ALL, number -> matcher.matchesText(Numbers.formatValue(number)), matcher);
   }
 
-  private static ValueMatcher ofMembership(List<?> operands) {
-    Set<String> texts = operands.stream().map(Object::toString).collect(Collectors.toSet());
+  private static ValueMatcher ofMembership(String field, List<?> operands) {
+    TextMatcher textMatcher = createTextMembership(field, operands);
     Set<Number> numbers =
         operands.stream()
-            .map(ValueMatcher::convertToNumber)
+            .map(operand ->
+                NON_FINITE_TEXTS.contains(operand.toString())
+                    ? Double.valueOf(operand.toString())
+                    : convertToNumber(operand))
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
+    Predicate<Number> isMember = number -> numbers.contains(Numbers.normalize(number));
+    if (numbers.isEmpty()) {
+      return new ValueMatcher(NumberRange.NONE, null, textMatcher);
+    }
+    if (!numbers.stream().allMatch(number -> Double.isFinite(number.doubleValue()))) {
+      return new ValueMatcher(NumberRange.ALL, isMember, textMatcher);
+    }
     NumberRange range =
-        numbers.isEmpty()
-            ? NumberRange.NONE
-            : NumberRange.above(Collections.min(numbers, Numbers::compare), true)
-                .intersect(NumberRange.below(Collections.max(numbers, Numbers::compare), true));
-    return new ValueMatcher(
-        range,
-        numbers.size() > 1 ? number -> numbers.contains(Numbers.normalize(number)) : null,
-        new TextMatcher.Membership(texts));
+        NumberRange.above(Collections.min(numbers, Numbers::compare), true)
+            .intersect(NumberRange.below(Collections.max(numbers, Numbers::compare), true));
+    return new ValueMatcher(range, numbers.size() > 1 ? isMember : null, textMatcher);
+  }
+
+  /**
+   * A number equals every text that spells it. Integers above 64 bits, which a double would round,
+   * and IDs, in which "e" is a digit, are compared as text.
+   */
+  private static TextMatcher createTextMembership(String field, List<?> operands) {
+    Set<String> texts = new HashSet<>();
+    Set<Number> numbers = new HashSet<>();
+    for (Object operand : operands) {
+      String text = Numbers.formatValue(operand);
+      texts.addAll(IdNotations.listNotations(field, text));
+      if (operand instanceof Number number
+          && !(operand instanceof BigInteger)
+          && !IdNotations.isHexId(field, text)) {
+        numbers.add(Numbers.normalize(number));
+      }
+    }
+    return numbers.isEmpty()
+        ? new TextMatcher.Membership(texts)
+        : text -> texts.contains(text) || numbers.contains(Numbers.parseNumber(text));
   }
 
   private static ValueMatcher ofInequality(FilterOperator op, Object operand) {
@@ -119,7 +158,11 @@ record ValueMatcher(
         applyNumberTest(values, i -> values.longs()[i], matches);
       }
       case DOUBLE -> {
-        values.markDoubleRange(numberRange.minDouble(), numberRange.maxDouble(), matches);
+        if (numberTest != null && numberRange.equals(NumberRange.ALL)) {
+          values.markAll(matches); // NaN is outside every range.
+        } else {
+          values.markDoubleRange(numberRange.minDouble(), numberRange.maxDouble(), matches);
+        }
         applyNumberTest(values, i -> values.doubles()[i], matches);
       }
       case BOOLEAN ->

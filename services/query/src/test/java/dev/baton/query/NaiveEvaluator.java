@@ -209,9 +209,12 @@ final class NaiveEvaluator {
 
   private List<Sample> listSamples(String column, List<TestEvent> events) {
     return events.stream()
-        .filter(event -> event.fields().get(column) instanceof Number)
+        .filter(
+            event -> NaiveFilter.convertToDecimal(event.fields().getOrDefault(column, "")) != null)
         .map(event ->
-            new Sample((BigDecimal) getCanonicalValue(event, column), sumWeights(List.of(event))))
+            new Sample(
+                NaiveFilter.convertToDecimal(event.fields().get(column)),
+                sumWeights(List.of(event))))
         .sorted(Comparator.comparing(Sample::value))
         .toList();
   }

@@ -72,20 +72,31 @@ final class NaiveFilter {
         && switch (op) {
           case "exists" -> true;
           case "in" -> operand.valueStream().anyMatch(element -> matchesValue("=", value, element));
-          case "contains" -> value.toString().contains(operand.asText());
-          case "starts-with" -> value.toString().startsWith(operand.asText());
-          case "ends-with" -> value.toString().endsWith(operand.asText());
+          case "contains" -> formatText(value).contains(formatText(operand));
+          case "starts-with" -> formatText(value).startsWith(formatText(operand));
+          case "ends-with" -> formatText(value).endsWith(formatText(operand));
           default -> matchesComparison(op, value, operand);
         };
   }
 
   private static boolean matchesComparison(String op, Object value, JsonNode operand) {
-    if (value instanceof Number || (operand.isNumber() && !op.equals("="))) {
+    if (value instanceof Number || operand.isNumber()) {
       BigDecimal left = convertToDecimal(value);
       BigDecimal right =
           convertToDecimal(operand.isNumber() ? operand.numberValue() : operand.asText());
       return left != null && right != null && acceptsOrder(op, left.compareTo(right));
     }
     return acceptsOrder(op, value.toString().compareTo(operand.asText()));
+  }
+
+  private static String formatText(Object value) {
+    if (value instanceof JsonNode node && node.isValueNode()) {
+      return node.isDouble() ? formatText(node.doubleValue()) : node.asText();
+    }
+    return value instanceof Double real
+            && real != 0
+            && (Math.abs(real) < 1e-3 || Math.abs(real) >= 1e7)
+        ? BigDecimal.valueOf(real).stripTrailingZeros().toPlainString()
+        : value.toString();
   }
 }

@@ -3,12 +3,10 @@ package dev.baton.scan.aggregate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.block.Block;
-import dev.baton.block.Column;
-import dev.baton.block.ValueType;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.RowSelection;
 
-/** An aggregate of a field's finite numbers, which ignores its other values. */
+/** An aggregate of a field's finite numbers and numeric text, which ignores its other values. */
 abstract class NumberAccumulator extends Accumulator {
   private final byte[] field;
 
@@ -18,13 +16,11 @@ abstract class NumberAccumulator extends Accumulator {
 
   @Override
   public final void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
-    for (Column column : block.findColumns(field)) {
-      if (column.type() == ValueType.LONG) {
-        addLongs(rows.readValues(column), cells, weights);
-      } else if (column.type() == ValueType.DOUBLE) {
-        addDoubles(rows.readValues(column), cells, weights);
-      }
-    }
+    rows.readNumbers(
+        block,
+        field,
+        values -> addLongs(values, cells, weights),
+        values -> addDoubles(values, cells, weights));
   }
 
   abstract void addLongs(ColumnValues values, int[] cells, long[] weights);

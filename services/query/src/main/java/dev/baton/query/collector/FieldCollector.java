@@ -7,6 +7,7 @@ import dev.baton.block.ValueType;
 import dev.baton.common.Json;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.NestedFields;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ final class FieldCollector implements Collector {
         addType(name, type);
       }
     }
+    NestedFields.forEachField(block, rows, (name, type) -> addType(name, formatType(type)));
     return true;
   }
 

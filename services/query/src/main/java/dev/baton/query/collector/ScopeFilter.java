@@ -2,24 +2,29 @@ package dev.baton.query.collector;
 
 import dev.baton.block.Block;
 import dev.baton.query.spec.EventScope;
+import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.DatasetFilter;
 import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import java.util.concurrent.TimeUnit;
 
 /** An {@link EventScope}, compiled. Immutable. */
-record ScopeFilter(long minTimeNs, long maxTimeNs, RowFilter filter) {
+record ScopeFilter(long minTimeNs, long maxTimeNs, TimeRange range, RowFilter filter) {
   static ScopeFilter compile(EventScope scope) {
     // The conversions saturate, as does the time column.
     long endNs = TimeUnit.SECONDS.toNanos(scope.range().endSeconds());
     return new ScopeFilter(
         TimeUnit.SECONDS.toNanos(scope.range().startSeconds()),
         endNs == Long.MAX_VALUE || endNs == Long.MIN_VALUE ? endNs : endNs - 1,
+        scope.range(),
         RowFilter.compile(DatasetFilter.of(scope.dataset()), scope.filters(), scope.combination()));
   }
 
   void selectRows(Block block, RowSelection rows) {
     filter.selectRows(block, rows);
     rows.retainTimeRange(block, minTimeNs, maxTimeNs);
+    if (!range.equals(TimeRange.ALL)) {
+      rows.retainExactTimes(block, range.startSeconds(), range.endSeconds());
+    }
   }
 }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.block.Block;
-import dev.baton.block.Column;
-import dev.baton.block.ValueType;
 import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.Order;
 import dev.baton.query.spec.Ranking;
@@ -14,6 +12,7 @@ import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.RowSelection;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,20 +46,26 @@ public final class RankBound {
       return sampleRates;
     }
     long[] weights = new long[rows.size()];
-    for (Column column : block.findColumns(summedField)) {
-      boolean isLong = column.type() == ValueType.LONG;
-      if (isLong || column.type() == ValueType.DOUBLE) {
-        ColumnValues values = rows.readValues(column);
-        int[] positions = values.positions();
-        for (int i = 0; i < values.size(); i++) {
-          double value = isLong ? (double) values.longs()[i] : values.doubles()[i];
-          // The cast saturates, and turns NaN into 0.
-          weights[positions[i]] =
-              Math.max(0, (long) Math.ceil(value * SUM_SCALE * (double) sampleRates[positions[i]]));
-        }
-      }
-    }
+    rows.readNumbers(
+        block,
+        summedField,
+        values -> setWeights(values, i -> (double) values.longs()[i], sampleRates, weights),
+        values -> setWeights(values, i -> values.doubles()[i], sampleRates, weights));
     return weights;
+  }
+
+  private static void setWeights(
+      ColumnValues values, IntToDoubleFunction numbers, long[] sampleRates, long[] weights) {
+    int[] positions = values.positions();
+    for (int i = 0; i < values.size(); i++) {
+      // The cast saturates, and turns NaN into 0.
+      weights[positions[i]] =
+          Math.max(
+              0,
+              (long)
+                  Math.ceil(
+                      numbers.applyAsDouble(i) * SUM_SCALE * (double) sampleRates[positions[i]]));
+    }
   }
 
   /**

@@ -1,0 +1,107 @@
+package dev.baton.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Extracts one field from the objects that contain it, into the columns of a temporary block.
+ * Readers then treat it like a stored field. A row's top-level value takes precedence, and then the
+ * object with the longest name.
+ */
+final class NestedColumns {
+  private final ColumnSet columns = new ColumnSet();
+  private final Map<ValueType, ColumnBuilder> columnsByType = new EnumMap<>(ValueType.class);
+  private final byte[] name;
+  private final BitSet resolvedRows = new BitSet();
+  private final @Nullable ColumnBuilder[] columnsByRow;
+  private final long[] valuesByRow;
+
+  private NestedColumns(byte[] name, int rowCount) {
+    this.name = name;
+    columnsByRow = new ColumnBuilder[rowCount];
+    valuesByRow = new long[rowCount];
+  }
+
+  /**
+   * Returns {@code stored}, the top-level columns of {@code name}, and its columns in other rows.
+   *
+   * @param parents the JSON columns whose name and a dot begin {@code name}
+   */
+  static List<Column> resolveField(
+      byte[] name, int rowCount, List<Column> stored, List<Column> parents) {
+    NestedColumns nested = new NestedColumns(name, rowCount);
+    for (Column column : stored) {
+      for (int row : column.readRows()) {
+        nested.resolvedRows.set(row);
+      }
+    }
+    parents.stream()
+        .sorted(Comparator.comparingInt(parent -> -parent.nameLength))
+        .forEachOrdered(nested::extractMembers);
+    List<Column> all = new ArrayList<>(stored);
+    all.addAll(nested.buildColumns());
+    return List.copyOf(all);
+  }
+
+  /** Parses each dictionary entry at most once. */
+  private void extractMembers(Column parent) {
+    String path =
+        new String(name, parent.nameLength + 1, name.length - parent.nameLength - 1, UTF_8);
+    JsonMembers members = new JsonMembers(parent);
+    int[] rows = parent.readRows();
+    int[] codes = parent.readCodes();
+    BitSet parsedCodes = new BitSet();
+    int[] firstRowsByCode = new int[parent.dictionarySize()];
+    for (int i = 0; i < rows.length; i++) {
+      int row = rows[i];
+      int code = codes[i];
+      if (resolvedRows.get(row)) {
+        continue;
+      }
+      if (parsedCodes.get(code)) {
+        columnsByRow[row] = columnsByRow[firstRowsByCode[code]];
+        valuesByRow[row] = valuesByRow[firstRowsByCode[code]];
+      } else {
+        parsedCodes.set(code);
+        firstRowsByCode[code] = row;
+        setMember(row, members.findMember(code, path));
+      }
+      resolvedRows.set(row, columnsByRow[row] != null);
+    }
+  }
+
+  private void setMember(int row, JsonMembers.@Nullable Member member) {
+    if (member == null) {
+      return;
+    }
+    ColumnBuilder column =
+        columnsByType.computeIfAbsent(
+            member.type(),
+            type -> columns.addColumn(type, columns.names().resolveName(name, 0, name.length)));
+    columnsByRow[row] = column;
+    valuesByRow[row] =
+        member.type().hasDictionary()
+            ? column.dictionary.internText(member.text(), 0, member.text().length)
+            : member.bits();
+  }
+
+  private List<Column> buildColumns() {
+    if (columnsByType.isEmpty()) {
+      return List.of();
+    }
+    for (int row = 0; row < columnsByRow.length; row++) {
+      ColumnBuilder column = columnsByRow[row];
+      if (column != null) {
+        column.appendValue(row, valuesByRow[row]);
+      }
+    }
+    return Block.open(columns.encodeBlock(columnsByRow.length)).listColumns();
+  }
+}
