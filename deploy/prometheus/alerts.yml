@@ -89,3 +89,35 @@ groups:
         annotations:
           summary: The switch has paused itself or makes no progress.
           remedy: Run "baton switch status" for the reason.
+
+      - alert: BatonDataDamaged
+        expr: baton_node_conditions{kind="damage"} > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data that it has not repaired."
+          remedy: Run "baton status" for the files, and keep the other copies running.
+
+      - alert: BatonCopiesMissing
+        expr: max without (kind) (baton_node_conditions{kind=~"missing_copy|repair"}) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks copies, or is still repairing them."
+          remedy: Run "baton status", and restart no other node of this role meanwhile.
+
+      - alert: BatonDataQuarantined
+        expr: baton_node_conditions{kind="quarantine"} > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps data that the metadata does not account for."
+          remedy: Run "baton status" for the data, and check for a restore or a changed topology.
+
+      - alert: BatonServiceDegraded
+        expr: baton_node_conditions{kind="degraded"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not fully serve a partition or an environment."
+          remedy: Run "baton status" for its name and the cause.

@@ -34,6 +34,7 @@ public final class BatonCommand {
           AuditCommand.class,
           ConsumerCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           VerifyCommand.class,
           LoadCommand.class,
           BenchCommand.class);

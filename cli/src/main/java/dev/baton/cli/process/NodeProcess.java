@@ -15,9 +15,12 @@ import dev.baton.common.Futures;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.SupportedLevel;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterConnection;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.KnownLevel;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
@@ -138,6 +141,10 @@ public final class NodeProcess {
     FeatureGate features = node.cluster().watchFeatures();
     node.rpc()
         .addMethod(
+            KnownLevel.METHOD,
+            _ -> CompletableFuture.completedFuture(new KnownLevel(features.level())));
+    node.rpc()
+        .addMethod(
             NodeStatus.METHOD,
             _ -> CompletableFuture.completedFuture(health.getStatus().restrictTo(features)));
     node.http()
@@ -181,12 +188,14 @@ public final class NodeProcess {
   }
 
   private static void registerNode(NodeContext node) {
+    MetadataStore metadata = node.cluster().metadata();
+    String name = node.self().name();
     while (true) {
       try {
         Futures.awaitResult(
-            node.cluster()
-                .metadata()
-                .updateEntry(Tables.NODES, node.self().name(), _ -> node.self()));
+            metadata
+                .updateEntry(Tables.NODES, name, _ -> node.self())
+                .thenCompose(entry -> SupportedLevel.reportLevel(metadata, name, entry)));
         return;
       } catch (UnavailableException e) {
         LOG.warn(

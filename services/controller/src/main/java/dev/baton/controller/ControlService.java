@@ -9,6 +9,7 @@ import dev.baton.controller.api.ClusterApi;
 import dev.baton.controller.api.EnvironmentApi;
 import dev.baton.controller.api.LogClusterApi;
 import dev.baton.controller.api.SwitchApi;
+import dev.baton.controller.api.UpgradeApi;
 import dev.baton.controller.cluster.ClusterObserver;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.LogClusterMonitor;
@@ -93,6 +94,7 @@ public final class ControlService {
             metadata,
             clusterSettings.partitionCount(),
             new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions));
+    new UpgradeApi(access).addRoutes(router);
     new SwitchApi(switches, new Preflight(stores, snapshots)).addRoutes(router);
     new LogClusterApi(access, snapshots, new Retirement(metadata, remover, snapshots))
         .addRoutes(router);

@@ -1,6 +1,7 @@
 package dev.baton.metadata.registry;
 
 import dev.baton.common.FeatureGate;
+import dev.baton.common.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,13 @@ public record ClusterSettings(
     int systemPartitionCount,
     String initialLogCluster,
     @Nullable Integer featureLevel) {
+  public ClusterSettings {
+    if (featureLevel != null && featureLevel > FeatureGate.SUPPORTED_LEVEL) {
+      throw new UnsupportedVersionException(
+          "cluster " + clusterId, "feature level " + featureLevel);
+    }
+  }
+
   /** Describes a new cluster, which starts at the newest feature level. */
   public ClusterSettings(
       String clusterId, int partitionCount, int systemPartitionCount, String initialLogCluster) {
@@ -26,6 +34,11 @@ public record ClusterSettings(
         systemPartitionCount,
         initialLogCluster,
         FeatureGate.SUPPORTED_LEVEL);
+  }
+
+  public ClusterSettings withFeatureLevel(int level) {
+    return new ClusterSettings(
+        clusterId, partitionCount, systemPartitionCount, initialLogCluster, level);
   }
 
   public int resolveFeatureLevel() {

@@ -104,6 +104,10 @@ public final class ConsumerRegistration {
               update.accept(partitions);
               return new ConsumerProgress(kind, name, partitions);
             })
+        .thenCompose(stored ->
+            kind == ConsumerProgress.Kind.USER
+                ? SupportedLevel.reportLevel(metadata, key, stored)
+                : CompletableFuture.completedFuture(stored))
         .thenApply(Versioned::value);
   }
 }

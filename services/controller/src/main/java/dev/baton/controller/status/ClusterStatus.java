@@ -1,5 +1,6 @@
 package dev.baton.controller.status;
 
+import dev.baton.common.FeatureGate;
 import dev.baton.controller.audit.AuditArchive;
 import dev.baton.controller.audit.AuditReport;
 import dev.baton.controller.cluster.ClusterSnapshot;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     boolean healthy,
     List<String> problems,
+    int featureLevel,
+    int supportedLevel,
     int partitionCount,
     long eventsPerSecond,
     @Nullable SwitchView currentSwitch,
@@ -71,6 +74,8 @@ public record ClusterStatus(
     return new ClusterStatus(
         problems.isEmpty(),
         problems,
+        snapshot.settings().resolveFeatureLevel(),
+        FeatureGate.SUPPORTED_LEVEL,
         snapshot.settings().partitionCount(),
         Math.round(
             snapshot.nodes().values().stream()
