@@ -16,6 +16,10 @@ tests:
       - { series: baton_control_leader, values: 0x60 }
       - { series: baton_control_nodes_down, values: 1x60 }
       - { series: baton_control_switch_blocked, values: 1x60 }
+      - { series: 'baton_node_conditions{kind="damage"}', values: 1x60 }
+      - { series: 'baton_node_conditions{kind="repair"}', values: 1x60 }
+      - { series: 'baton_node_conditions{kind="quarantine"}', values: 1x60 }
+      - { series: 'baton_node_conditions{kind="degraded"}', values: 1x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 12m
@@ -30,6 +34,10 @@ tests:
           - { labels: '{alertname="BatonPartitionsUnderReplicated"}', value: 1 }
           - { labels: '{alertname="BatonLogClusterDegraded"}', value: 1 }
           - { labels: '{alertname="BatonSwitchBlocked"}', value: 1 }
+          - { labels: '{alertname="BatonDataDamaged"}', value: 1 }
+          - { labels: '{alertname="BatonCopiesMissing"}', value: 1 }
+          - { labels: '{alertname="BatonDataQuarantined"}', value: 1 }
+          - { labels: '{alertname="BatonServiceDegraded"}', value: 1 }
 
   - name: a takeover, a busy consumer, an unused cluster and an isolated controller fire nothing
     interval: 15s

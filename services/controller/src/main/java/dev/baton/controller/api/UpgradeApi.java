@@ -3,7 +3,7 @@ package dev.baton.controller.api;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
-import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.Polling;
 import dev.baton.controller.upgrade.Upgrade;
 import dev.baton.controller.upgrade.UpgradeStatus;
 import dev.baton.metadata.registry.NodeInfo;
@@ -11,17 +11,14 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.KnownLevel;
 import dev.baton.transport.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 
 /** Serves {@code /admin/upgrade}. */
 public final class UpgradeApi {
   record Refusal(String error, ErrorCode code, List<String> blockedBy) {}
 
   private static final long PROPAGATION_TIMEOUT_MS = 2_000;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterAccess cluster;
   private final Upgrade upgrade;
@@ -46,11 +43,12 @@ public final class UpgradeApi {
       return HttpResponse.ofJson(409, new Refusal(message, ErrorCode.CONFLICT, status.blockedBy()));
     }
     List<NodeInfo> nodes = cluster.awaitTable(Tables.NODES).listValues();
-    long deadlineMs = ThreadEventLoop.readMonotonicMs() + PROPAGATION_TIMEOUT_MS;
-    while (Futures.collectAll(nodes.stream().map(this::hasOldLevel).toList()).join().contains(true)
-        && ThreadEventLoop.readMonotonicMs() < deadlineMs) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-    }
+    Polling.waitUntil(
+        PROPAGATION_TIMEOUT_MS,
+        () ->
+            !Futures.collectAll(nodes.stream().map(this::hasOldLevel).toList())
+                .join()
+                .contains(true));
     return status;
   }
 
