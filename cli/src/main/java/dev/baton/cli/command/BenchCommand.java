@@ -130,6 +130,7 @@ final class BenchCommand implements Callable<Integer> {
         duration,
         !isSwitchSkipped,
         EXPORT_BUDGET,
+        null,
         null);
   }
 

@@ -9,9 +9,11 @@ import dev.baton.bench.workload.Workload;
 import dev.baton.cli.local.LocalOptions;
 import dev.baton.client.ClusterClient;
 import dev.baton.client.ClusterFile;
+import dev.baton.verify.Verifier;
 import dev.baton.verify.history.TestEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ final class DemoCommand implements Callable<Integer> {
   private static final String CONSUMER_NAME = "demo-consumer";
 
   private static final int ONE_CORE_RATE = 75;
+  private static final int ONE_CORE_PROBE_RATE = 4;
+  private static final long MAX_PROBE_INTERVAL_MS = 5000;
   private static final int MAX_RATE = 5000;
   private static final int WARM_UP_SECONDS = 9;
   private static final int DURATION_SECONDS = 9;
@@ -67,6 +71,7 @@ final class DemoCommand implements Callable<Integer> {
               DURATION_SECONDS,
               true,
               Long.MAX_VALUE,
+              chooseProbeInterval(client.file().partitionCount(), coreCount),
               cluster.startConsumer(CONSUMER_NAME));
       BenchmarkReport report = new Benchmark(client, settings, display).runBenchmark(List.of());
       display.onMessage(
@@ -83,6 +88,16 @@ final class DemoCommand implements Callable<Integer> {
       }
       return report.verified() ? 0 : 1;
     }
+  }
+
+  /** The probes share this machine with the cluster, so a small one gets fewer of them. */
+  private static Duration chooseProbeInterval(int partitionCount, int coreCount) {
+    long batchesPerSecond = (long) ONE_CORE_PROBE_RATE * coreCount * coreCount;
+    return Duration.ofMillis(
+        Math.clamp(
+            1000L * partitionCount / batchesPerSecond,
+            Verifier.chooseProbeInterval(partitionCount).toMillis(),
+            MAX_PROBE_INTERVAL_MS));
   }
 
   private static void printAccess(Path directory, ClusterFile file, TestEnvironment environment) {

@@ -22,6 +22,7 @@ import dev.baton.verify.check.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a workload through a switch on a running cluster, measures it, and verifies the result. */
@@ -64,7 +65,11 @@ public final class Benchmark {
       }
       try (Verifier verifier =
           Verifier.start(
-              cluster, Verifier.chooseProbeInterval(cluster.file().partitionCount()), probes)) {
+              cluster,
+              Objects.requireNonNullElse(
+                  settings.probeInterval(),
+                  Verifier.chooseProbeInterval(cluster.file().partitionCount())),
+              probes)) {
         listener.onMessage(
             "Sending %,d events/s after %d s of warm-up"
                 .formatted(settings.eventsPerSecond(), settings.warmUpSeconds()));

@@ -3,6 +3,7 @@ package dev.baton.bench;
 import dev.baton.bench.workload.Workload;
 import dev.baton.common.InvalidInputException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param durationSeconds the least time at full rate after the warm-up; the switch starts after a
  *     third of it, and the run continues until the switch has ended
  * @param exportBudget about how many of the load's events are compared one by one
+ * @param probeInterval null for the checker's default
  * @param consumerOutput the output file of a running {@code baton consume}, to check too
  */
 public record BenchmarkSettings(
@@ -20,6 +22,7 @@ public record BenchmarkSettings(
     int durationSeconds,
     boolean hasSwitch,
     long exportBudget,
+    @Nullable Duration probeInterval,
     @Nullable Path consumerOutput) {
   public BenchmarkSettings {
     requireAtLeast("--rate", eventsPerSecond, 1);

@@ -62,6 +62,7 @@ public final class Verifier implements Service {
   private static final long HEAP_BYTES_PER_BATCH = 1024;
 
   private final ClusterClient cluster;
+  private final Duration probeInterval;
   private final Administration administration;
   private final ProbeContext context;
   private final ProbeSender sender;
@@ -69,22 +70,17 @@ public final class Verifier implements Service {
   private final TaskGroup requests = new TaskGroup();
   private final List<EnvironmentProbe> probes = new ArrayList<>();
 
-  private Verifier(ClusterClient cluster, ProbeListener listener) {
+  private Verifier(ClusterClient cluster, Duration probeInterval, ProbeListener listener) {
+    this.probeInterval = probeInterval;
     this.cluster = cluster;
     administration = new Administration(cluster);
     context = ProbeContext.create(new NodePool(cluster, ClusterFile.QUERY), listener);
     sender = new ProbeSender(cluster, context.violations());
   }
 
-  /**
-   * Returns an interval from 50 ms to 5 s at which the probes send at most 1,000 batches/s. The
-   * rate falls steeply with the core count, because a local cluster leaves little of a small
-   * machine.
-   */
+  /** Returns an interval from 50 to 500 ms, for about 1,000 batches/s. */
   public static Duration chooseProbeInterval(int partitionCount) {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    int batchesPerSecond = Math.min(1000, Math.min(coreCount, 6) * coreCount * coreCount);
-    return Duration.ofMillis(Math.clamp(1000L * partitionCount / batchesPerSecond, 50, 5000));
+    return Duration.ofMillis(Math.clamp(partitionCount, 50, 500));
   }
 
   /**
@@ -93,10 +89,10 @@ public final class Verifier implements Service {
    */
   public static Verifier start(
       ClusterClient cluster, Duration probeInterval, ProbeListener listener) {
-    Verifier verifier = new Verifier(cluster, listener);
+    Verifier verifier = new Verifier(cluster, probeInterval, listener);
     try {
       verifier.createProbes();
-      verifier.startTimers(probeInterval);
+      verifier.startTimers();
       return verifier;
     } catch (RuntimeException e) {
       verifier.close();
@@ -172,6 +168,8 @@ public final class Verifier implements Service {
     Deadline deadline = Deadline.after(DRAIN_TIMEOUT);
     timers.close();
     timers.awaitIdle(deadline);
+    // One more sample of each partition covers the time since its last one.
+    probes.forEach(EnvironmentProbe::startSample);
     requests.awaitIdle(deadline);
     requests.close();
     sender.close();
@@ -214,7 +212,7 @@ public final class Verifier implements Service {
     ParallelCalls.runAll(probes, THREAD_COUNT, probe -> probe.awaitRulesActive(deadline));
   }
 
-  private void startTimers(Duration probeInterval) {
+  private void startTimers() {
     long batchesPerQuery =
         Math.clamp(
             PREFERRED_QUERY_INTERVAL.dividedBy(probeInterval),
@@ -223,6 +221,7 @@ public final class Verifier implements Service {
     Duration queryInterval = probeInterval.multipliedBy(batchesPerQuery);
     for (EnvironmentProbe probe : probes) {
       Deadline.after(PROBE_START_INTERVAL).sleepUntilExpired();
+      probe.startSample();
       timers.repeatTask(probeInterval, probe::startBatch);
       timers.repeatTask(queryInterval, probe::requestQuery);
       timers.repeatTask(probeInterval.multipliedBy(BATCHES_PER_RESEND), probe::startResend);
@@ -258,8 +257,9 @@ public final class Verifier implements Service {
         histories.stream().flatMap(history -> history.batches().stream()).toList();
     Map<String, EntryNodeTracker.Summary> ingestNodes = sender.getEntryNodes().getSummaries();
     List<Violation> violations = context.violations().toList();
+    List<Integer> unknownPromises = context.bounds().listUnknownPromises();
     return new VerifierReport(
-        violations.isEmpty(),
+        violations.isEmpty() && unknownPromises.isEmpty(),
         batches.size(),
         batches.stream().mapToLong(SentBatch::eventCount).sum(),
         probes.stream().mapToLong(EnvironmentProbe::getResentCount).sum(),
@@ -268,6 +268,8 @@ public final class Verifier implements Service {
         context.acks().getMaximumMs(),
         context.freshness().getMaximumMs(),
         context.jobLag().getMaximumMs(),
+        probeInterval.toMillis(),
+        unknownPromises,
         isConsumerChecked,
         ingestNodes,
         context.getTrackers().stream()

@@ -9,6 +9,7 @@ import java.util.Map;
 /**
  * The result of a run of {@link Verifier}. The counts are those of its probes.
  *
+ * @param unknownPromises those whose time bound may have been broken between two probes
  * @param ingestNodes what each ingest node did by itself, before retries through other nodes
  * @param violations the first few of each kind
  */
@@ -22,6 +23,8 @@ public record VerifierReport(
     long maxStallMs,
     long maxFreshnessMs,
     long maxJobLagMs,
+    long probeIntervalMs,
+    List<Integer> unknownPromises,
     boolean consumerChecked,
     Map<String, EntryNodeTracker.Summary> ingestNodes,
     List<Delay> delays,
@@ -34,8 +37,8 @@ public record VerifierReport(
             "events are in acceptance order across epochs",
             "queries cover a recent prefix (%,d answers; queryable within %,d ms)"
                 .formatted(answerCount, maxFreshnessMs),
-            "ingest stalls at most 5 s (longest %,d ms; %,d retryable refusals)"
-                .formatted(maxStallMs, refusedCount),
+            "ingest stalls at most 5 s (longest %,d ms; probed every %,d ms; %,d retryable refusals)"
+                .formatted(maxStallMs, probeIntervalMs, refusedCount),
             (consumerChecked ? "both jobs and the consumer" : "both jobs")
                 + " process each event once");
     StringBuilder text = new StringBuilder();
@@ -43,9 +46,12 @@ public record VerifierReport(
       int promise = index + 1;
       List<Violation> found =
           violations.stream().filter(violation -> violation.promise() == promise).toList();
-      text.append(
-          "%s  promise %d: %s%n"
-              .formatted(found.isEmpty() ? "PASS" : "FAIL", promise, promises.get(index)));
+      boolean isUnknown = found.isEmpty() && unknownPromises.contains(promise);
+      String verdict = isUnknown ? "UNKNOWN" : found.isEmpty() ? "PASS" : "FAIL";
+      text.append("%s  promise %d: %s%n".formatted(verdict, promise, promises.get(index)));
+      if (isUnknown) {
+        text.append("      the time bound may have been broken between two probes\n");
+      }
       found.forEach(violation -> text.append("      %s%n".formatted(violation)));
     }
     return text.toString().stripTrailing();

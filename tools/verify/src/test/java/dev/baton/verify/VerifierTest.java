@@ -7,6 +7,7 @@ import dev.baton.client.ClusterFile;
 import dev.baton.client.StubServer;
 import dev.baton.common.Conditions;
 import dev.baton.common.TestPorts;
+import dev.baton.verify.api.Deadline;
 import dev.baton.verify.check.Violation;
 import dev.baton.verify.check.Violation.Kind;
 import dev.baton.verify.probe.ProbeListener;
@@ -16,6 +17,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,11 +61,46 @@ class VerifierTest {
                       null)));
       assertThat(report.violations()).isEmpty();
       assertThat(report.answerCount()).isPositive();
+      assertThat(report.verified()).isTrue();
     }
+  }
+
+  @Test
+  void doesNotPassBoundThatItsProbesWereTooSparseToSeeBroken() throws IOException {
+    VerifierReport report =
+        runVerifier(
+            FakeCluster.Defect.NONE,
+            List.of(),
+            Duration.ofDays(1),
+            (_, _) -> Deadline.after(Duration.ofSeconds(11)).sleepUntilExpired());
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.verified()).isFalse();
+    assertThat(report.formatPromises())
+        .contains("PASS  promise 1", "UNKNOWN  promise 3", "UNKNOWN  promise 4");
   }
 
   private static VerifierReport runVerifier(
       FakeCluster.Defect defect, List<ClusterFile.Node> otherNodes) throws IOException {
+    return runVerifier(
+        defect,
+        otherNodes,
+        Duration.ofMillis(20),
+        (fake, verifier) -> {
+          long startNs = System.nanoTime();
+          Conditions.waitUntil(
+              "the probes have resent and queried",
+              Duration.ofMinutes(1),
+              () -> fake.hasSeenResend() && verifier.hasAnsweredEverywhereSince(startNs));
+        });
+  }
+
+  private static VerifierReport runVerifier(
+      FakeCluster.Defect defect,
+      List<ClusterFile.Node> otherNodes,
+      Duration probeInterval,
+      BiConsumer<FakeCluster, Verifier> waitForProbes)
+      throws IOException {
     FakeCluster fake = new FakeCluster(defect);
     try (StubServer server = new StubServer(fake::handleRequest)) {
       List<ClusterFile.Node> nodes = new ArrayList<>(otherNodes);
@@ -73,13 +110,9 @@ class VerifierTest {
       try (Verifier verifier =
           Verifier.start(
               ClusterClient.openCluster(new ClusterFile("token", 1, nodes, null), null),
-              Duration.ofMillis(20),
+              probeInterval,
               new ProbeListener() {})) {
-        long startNs = System.nanoTime();
-        Conditions.waitUntil(
-            "the probes have resent and queried",
-            Duration.ofMinutes(1),
-            () -> fake.hasSeenResend() && verifier.hasAnsweredEverywhereSince(startNs));
+        waitForProbes.accept(fake, verifier);
         return verifier.finishRun(null);
       }
     }

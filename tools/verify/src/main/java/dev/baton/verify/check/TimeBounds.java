@@ -1,6 +1,7 @@
 package dev.baton.verify.check;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -13,6 +14,7 @@ public final class TimeBounds {
   private static final Duration MAX_STALENESS = Duration.ofSeconds(10);
   private static final Duration MAX_STALENESS_DURING_SWITCH = Duration.ofSeconds(60);
 
+  private final NavigableSet<Integer> unknownPromises = new ConcurrentSkipListSet<>();
   private final NavigableSet<Long> switchTimesNs = new ConcurrentSkipListSet<>();
 
   private final NavigableMap<Long, Long> outageEndNsByStartNs = new ConcurrentSkipListMap<>();
@@ -27,6 +29,25 @@ public final class TimeBounds {
 
   public boolean isLongStall(long sentNs, long ackedNs) {
     return countWaitNs(sentNs, ackedNs) > MAX_STALL.toNanos();
+  }
+
+  /** Records that a stall which ended at {@code ackedNs} may have begun at {@code earliestNs}. */
+  public void recordPossibleStall(long earliestNs, long ackedNs) {
+    if (isLongStall(earliestNs, ackedNs)) {
+      unknownPromises.add(Violation.Kind.LONG_STALL.getPromise());
+    }
+  }
+
+  /** Records that events acked after {@code earliestNs} were first seen at {@code answeredNs}. */
+  public void recordPossibleStaleness(long earliestNs, long answeredNs) {
+    if (isOverdue(earliestNs, answeredNs)) {
+      unknownPromises.add(Violation.Kind.STALE_ANSWER.getPromise());
+    }
+  }
+
+  /** Returns the promises whose time bound the samples were too sparse to establish. */
+  public List<Integer> listUnknownPromises() {
+    return List.copyOf(unknownPromises);
   }
 
   /** Records that a switch was unfinished at {@code nowNs}. */

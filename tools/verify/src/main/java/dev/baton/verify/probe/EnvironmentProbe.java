@@ -79,6 +79,12 @@ public final class EnvironmentProbe {
     startIfPermitted(batchPermits, this::sendNewBatch);
   }
 
+  /** Sends a new batch in the background, and measures its freshness. */
+  public void startSample() {
+    requestQuery();
+    startBatch();
+  }
+
   /** Resends an acked batch of random age in the background. */
   public void startResend() {
     startIfPermitted(resendPermit, this::resendBatch);
@@ -157,7 +163,10 @@ public final class EnvironmentProbe {
 
   private void onFirstAck(ProbeBatch batch, LogPosition position, long sentNs, long ackedNs) {
     jobs.recordAck(batch);
-    newestAckedSendNs.accumulateAndGet(sentNs, Math::max);
+    long previousSentNs = newestAckedSendNs.getAndAccumulate(sentNs, Math::max);
+    if (previousSentNs != Long.MIN_VALUE) {
+      context.bounds().recordPossibleStall(previousSentNs, ackedNs);
+    }
     context.acks().addSample(position.partition(), sentNs, ackedNs);
     if (context.bounds().isLongStall(sentNs, ackedNs)) {
       context

@@ -72,6 +72,9 @@ final class QueryProbe {
       }
     }
     long nowNs = System.nanoTime();
+    if (newestCoveredAckNs != Long.MIN_VALUE) {
+      context.bounds().recordPossibleStaleness(newestCoveredAckNs, nowNs);
+    }
     newestCoveredAckNs = ackedNs;
     context.freshness().addSample(position.partition(), ackedNs, nowNs);
     if (context.bounds().isOverdue(ackedNs, nowNs)) {
