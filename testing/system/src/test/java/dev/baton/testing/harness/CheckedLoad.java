@@ -14,6 +14,7 @@ import dev.baton.common.Service;
 import dev.baton.verify.Verifier;
 import dev.baton.verify.VerifierReport;
 import dev.baton.verify.api.NodePool;
+import dev.baton.verify.check.TimeBounds;
 import dev.baton.verify.probe.ProbeListener;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public final class CheckedLoad implements Service {
   private final Verifier verifier;
   private final LoadGenerator generator;
   private long outageStartNs;
+  private boolean hasHadOutage;
 
   /** What the probes and the workload saw. */
   public record Result(VerifierReport probes, LoadResult load) {
@@ -50,7 +52,6 @@ public final class CheckedLoad implements Service {
     try (NodePool queryNodes = new NodePool(client, ClusterFile.QUERY)) {
       deployed = new DeployedWorkload(client, queryNodes, model, _ -> {});
     }
-    // On few cores, the default interval would leave too few probes in flight to check their order.
     int probesPerSecond = Math.min(500, 25 * Runtime.getRuntime().availableProcessors());
     Duration probeInterval =
         Duration.ofMillis(
@@ -109,6 +110,7 @@ public final class CheckedLoad implements Service {
 
   /** Suspends the time bounds, before a fault that exceeds one zone. */
   public void beginOutage() {
+    hasHadOutage = true;
     outageStartNs = System.nanoTime();
     verifier.getTimeBounds().recordOutage(outageStartNs, Long.MAX_VALUE);
   }
@@ -132,12 +134,28 @@ public final class CheckedLoad implements Service {
     VerifierReport report = deployed.verifyLoad(verifier, List.of(load), consumerOutput);
     close();
     cluster.logStep(load.counts() + "\n" + report.ingestNodes() + "\n" + report.formatPromises());
-    assertThat(report.violations())
-        .filteredOn(violation ->
-            ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS || !violation.kind().isTimeBound())
-        .isEmpty();
+    assertReport(cluster, report);
+    if (!hasHadOutage) {
+      cluster.assertTimeBound(
+          "the longest hold of the workload",
+          () ->
+              assertThat(load.counts().maxHoldMs())
+                  .as("the longest hold of the workload")
+                  .isLessThanOrEqualTo(TimeBounds.MAX_STALL.toMillis()));
+    }
     assertThat(load.failures()).isEmpty();
     return new Result(report, load);
+  }
+
+  /** Asserts safety, and those time bounds that this machine and the probes can establish. */
+  public static void assertReport(ProcessCluster cluster, VerifierReport report) {
+    assertThat(report.violations())
+        .filteredOn(violation -> !violation.kind().isTimeBound())
+        .isEmpty();
+    cluster.assertTimeBound("promises 3 and 4", () -> assertThat(report.violations()).isEmpty());
+    report
+        .unknownPromises()
+        .forEach(promise -> cluster.skipTimeBound("promise " + promise + " between two probes"));
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -45,7 +46,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class ProcessCluster
     implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   /**
-   * With fewer cores, the cluster's processes starve each other, and time bounds are only reported.
+   * With fewer cores, the cluster's processes starve each other, and tests skip the time bounds.
    */
   public static final boolean HAS_CORES_FOR_TIME_BOUNDS =
       Runtime.getRuntime().availableProcessors() >= 8;
@@ -58,6 +59,7 @@ public final class ProcessCluster
   private ClusterClient client;
   private boolean isShared;
   private boolean hasFailed;
+  private final List<String> skippedBounds = new CopyOnWriteArrayList<>();
 
   /** The exit code and the merged standard output and error of a command. */
   public record CommandResult(int exitCode, String output) {}
@@ -144,6 +146,20 @@ public final class ProcessCluster
     return new CommandResult(process.exitValue(), Files.readString(local.getLogFile(logName)));
   }
 
+  /** Runs {@code assertion} if this machine has the cores for it, and otherwise skips it. */
+  public void assertTimeBound(String description, Runnable assertion) {
+    if (HAS_CORES_FOR_TIME_BOUNDS) {
+      assertion.run();
+    } else {
+      skipTimeBound(description + ", which needs 8 cores");
+    }
+  }
+
+  /** Lets the test continue, but has it reported as skipped unless it fails. */
+  public void skipTimeBound(String description) {
+    skippedBounds.add(description);
+  }
+
   /** Writes a line with the time to standard output and to {@code logs/test.log}. */
   public synchronized void logStep(String message) {
     String line = Instant.now() + " " + message + "\n";
@@ -170,6 +186,7 @@ public final class ProcessCluster
               + "."
               + context.getRequiredTestMethod().getName());
     }
+    skippedBounds.clear();
     logStep("test " + context.getDisplayName());
   }
 
@@ -179,6 +196,7 @@ public final class ProcessCluster
     if (!isShared) {
       afterAll(context);
     }
+    Assumptions.assumeTrue(skippedBounds.isEmpty(), "safety held; not asserted: " + skippedBounds);
   }
 
   @Override

@@ -49,9 +49,8 @@ class BacklogIT {
     cluster.admin().completeSwitch(switchId);
     load.assertPromises();
     nodes.assertRunning(nodes.listAll());
-    if (ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS) {
-      assertThat(recoveryTime).isLessThan(MAX_RECOVERY_TIME);
-    }
+    cluster.assertTimeBound(
+        "the recovery time", () -> assertThat(recoveryTime).isLessThan(MAX_RECOVERY_TIME));
   }
 
   private Recovery stallIngest(CheckedLoad load, Duration stallTime) throws Exception {

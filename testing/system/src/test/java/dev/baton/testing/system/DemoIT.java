@@ -31,6 +31,8 @@ class DemoIT {
     if (ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS || partitionCount == 16) {
       assertThat(demo.output()).contains("; 0 attempts were refused");
       assertThat(demo.exitCode()).isZero();
+    } else {
+      cluster.skipTimeBound("promises 3 and 4, which need 8 cores for this many partitions");
     }
   }
 }

@@ -24,6 +24,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.ClusterConnection;
 import dev.baton.node.NodeStatus;
+import dev.baton.testing.harness.CheckedLoad;
 import dev.baton.testing.harness.ProcessCluster;
 import dev.baton.verify.Verifier;
 import dev.baton.verify.probe.ProbeListener;
@@ -89,9 +90,7 @@ class SecureDeploymentIT {
     try (verifier) {
       assertSuccess("switch", "start", "green");
 
-      assertThat(verifier.finishRun(null).violations())
-          .allMatch(violation ->
-              !ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS && violation.kind().isTimeBound());
+      CheckedLoad.assertReport(COMMANDS, verifier.finishRun(null));
     }
   }
 

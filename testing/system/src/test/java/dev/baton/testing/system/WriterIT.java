@@ -68,9 +68,7 @@ class WriterIT {
     load.waitForAcks();
 
     CheckedLoad.Result result = load.assertPromises();
-    if (ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS) {
-      assertThat(result.countRefusals()).isZero();
-    }
+    cluster.assertTimeBound("no refusal", () -> assertThat(result.countRefusals()).isZero());
   }
 
   @Test

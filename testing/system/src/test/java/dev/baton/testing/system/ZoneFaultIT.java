@@ -51,11 +51,12 @@ class ZoneFaultIT {
 
     Map<String, EntryNodeTracker.Summary> ingestNodes =
         finishAndAssertPromises().probes().ingestNodes();
-    if (ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS) {
-      assertThat(List.of(ingestNodes.get("ingest-2"), ingestNodes.get("ingest-3")))
-          .as("the ingest nodes that had no fault")
-          .allMatch(node -> node.longestStallMs() <= TimeBounds.MAX_STALL.toMillis());
-    }
+    cluster.assertTimeBound(
+        "the stalls of each ingest node",
+        () ->
+            assertThat(List.of(ingestNodes.get("ingest-2"), ingestNodes.get("ingest-3")))
+                .as("the ingest nodes that had no fault")
+                .allMatch(node -> node.longestStallMs() <= TimeBounds.MAX_STALL.toMillis()));
   }
 
   @Test
