@@ -52,17 +52,12 @@ public final class Simulation {
   }
 
   /**
-   * Runs {@code scenario} in parallel for seeds from 0, and names the lowest that fails. The system
-   * property {@code simulation.seeds} replaces {@code seedCount}; {@code simulation.seed} replays
-   * one.
+   * Runs {@code scenario} in parallel for {@code seedCount} seeds from 0, and for a tenth as many
+   * from a random start, and names the first that fails. The system property {@code
+   * simulation.seeds} replaces {@code seedCount}; {@code simulation.seed} replays one.
    */
   public static void runSeeds(int seedCount, Consumer<Simulation> scenario) {
-    Long replaySeed = Long.getLong("simulation.seed");
-    LongStream seeds =
-        replaySeed == null
-            ? LongStream.range(0, Long.getLong("simulation.seeds", seedCount))
-            : LongStream.of(replaySeed);
-    seeds
+    selectSeeds(Long.getLong("simulation.seeds", seedCount))
         .parallel()
         .mapToObj(seed -> findFailure(seed, scenario))
         .flatMap(Optional::stream)
@@ -70,6 +65,17 @@ public final class Simulation {
         .ifPresent(failure -> {
           throw failure;
         });
+  }
+
+  private static LongStream selectSeeds(long fixedCount) {
+    Long replaySeed = Long.getLong("simulation.seed");
+    if (replaySeed != null) {
+      return LongStream.of(replaySeed);
+    }
+    long start = new SplittableRandom().nextLong(fixedCount, Long.MAX_VALUE / 2);
+    long end = start + Math.ceilDiv(fixedCount, 10);
+    System.out.printf("Simulating seeds 0 to %d, and %d to %d%n", fixedCount - 1, start, end - 1);
+    return LongStream.concat(LongStream.range(0, fixedCount), LongStream.range(start, end));
   }
 
   private static Optional<AssertionError> findFailure(long seed, Consumer<Simulation> scenario) {

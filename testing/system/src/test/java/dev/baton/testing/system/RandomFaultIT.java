@@ -26,14 +26,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Overlapping faults in a seeded order, while an operator starts, aborts and rolls back switches.
  * The system properties {@code fault.seed}, {@code fault.count} and {@code fault.green} (an engine)
- * vary it.
+ * vary it. The last fault has a new seed in each run.
  */
 class RandomFaultIT {
   private static final String CONSUMER = "consumer";
+  private static final int RANDOM_FAULT_COUNT = 1;
   private static final int HTTP_CONFLICT = 409;
 
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
-  private final SplittableRandom random = new SplittableRandom(Long.getLong("fault.seed", 1));
+  private SplittableRandom random = new SplittableRandom(Long.getLong("fault.seed", 1));
   private final Set<String> snapshottedNames = new HashSet<>();
   private NodeFaults nodes;
   private CheckedLoad load;
@@ -50,7 +51,13 @@ class RandomFaultIT {
     try (TaskGroup operator = new TaskGroup()) {
       SplittableRandom operatorRandom = random.split();
       operator.repeatTask(Duration.ofSeconds(1), () -> sendSwitchCommand(operatorRandom));
-      for (int step = 0; step < Integer.getInteger("fault.count", 6); step++) {
+      int fixedCount = Integer.getInteger("fault.count", 6);
+      for (int step = 0; step < fixedCount + RANDOM_FAULT_COUNT; step++) {
+        if (step == fixedCount) {
+          long seed = Long.getLong("fault.second.seed", new SplittableRandom().nextLong());
+          cluster.logStep("replay the remaining faults with -Dfault.second.seed=" + seed);
+          random = new SplittableRandom(seed);
+        }
         if (random.nextInt(3) == 0) {
           replaceDisk();
         } else {
