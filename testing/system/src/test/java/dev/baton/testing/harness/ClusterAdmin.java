@@ -124,6 +124,14 @@ public final class ClusterAdmin {
     }
   }
 
+  /** Waits until the status lists no problem. */
+  public void waitUntilHealthy() {
+    assertThat(
+            Deadline.after(TIMEOUT)
+                .pollUntil(() -> get("/admin/status").required("problems"), JsonNode::isEmpty))
+        .isEmpty();
+  }
+
   public void runSwitch(String target) {
     completeSwitch(startSwitch(Map.of("target", target)));
   }

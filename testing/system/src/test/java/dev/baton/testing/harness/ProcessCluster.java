@@ -69,7 +69,13 @@ public final class ProcessCluster
    * options} ask for.
    */
   public void startCluster(LocalOptions options) throws IOException, InterruptedException {
-    local.startCluster(client == null ? options.setBasePort(TestPorts.reserveBlock()) : options);
+    boolean isNew = !Files.exists(getDirectory().resolve("topology.yaml"));
+    local.startCluster(isNew ? options.setBasePort(TestPorts.reserveBlock()) : options);
+    connectClient();
+  }
+
+  /** Connects to the cluster that runs in {@link #getDirectory}. */
+  public void connectClient() {
     client = ClusterClient.openDirectory(getDirectory());
     logStep("the cluster is ready");
   }
@@ -124,8 +130,13 @@ public final class ProcessCluster
    * Starts {@code baton} with {@code arguments}, and appends its output to the log {@code logName}.
    */
   public Process startCommand(String logName, String... arguments) throws IOException {
+    return startProcess(logName, buildCommand(arguments));
+  }
+
+  /** Starts any program, and appends its output to the log {@code logName}. */
+  public Process startProcess(String logName, ProcessBuilder command) throws IOException {
     Process process =
-        NodeCommandLine.buildCommand(List.of("-Xmx1g"), List.of(arguments))
+        command
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(local.getLogFile(logName).toFile()))
             .start();
@@ -138,11 +149,15 @@ public final class ProcessCluster
 
   /** Runs {@code baton} with {@code arguments} to its end. */
   public CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
-    String logName = arguments[0] + "-command-" + resources.size();
-    Process process = startCommand(logName, arguments);
-    assertThat(process.waitFor(COMMAND_TIMEOUT))
-        .as("baton %s has ended", List.of(arguments))
-        .isTrue();
+    return runProcess(arguments[0], buildCommand(arguments));
+  }
+
+  /** Runs any program to its end. {@code name} starts the name of its log. */
+  public CommandResult runProcess(String name, ProcessBuilder command)
+      throws IOException, InterruptedException {
+    String logName = name + "-command-" + resources.size();
+    Process process = startProcess(logName, command);
+    assertThat(process.waitFor(COMMAND_TIMEOUT)).as("%s has ended", command.command()).isTrue();
     return new CommandResult(process.exitValue(), Files.readString(local.getLogFile(logName)));
   }
 
@@ -208,6 +223,10 @@ public final class ProcessCluster
     } else {
       FileUtils.deleteDirectory(getDirectory().toFile());
     }
+  }
+
+  private static ProcessBuilder buildCommand(String... arguments) {
+    return NodeCommandLine.buildCommand(List.of("-Xmx1g"), List.of(arguments));
   }
 
   private <T extends Service> T trackResource(T resource) {
