@@ -11,7 +11,6 @@ import com.sun.jdi.connect.IllegalConnectorArgumentsException;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.BreakpointRequest;
 import com.sun.jdi.request.EventRequest;
-import dev.baton.cli.local.NodeCommandLine;
 import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import java.io.IOException;
@@ -31,24 +30,11 @@ public final class NodeDebugger implements Service {
   public NodeDebugger(ProcessCluster cluster, String name)
       throws IOException, InterruptedException, IllegalConnectorArgumentsException {
     int port = TestPorts.reservePort();
-    cluster.nodes().killNodes(List.of(name));
-    ProcessBuilder launcher =
-        NodeCommandLine.buildCommand(
-            List.of(),
-            List.of("local", "start-node", name, "--dir", cluster.getDirectory().toString()));
-    launcher
-        .environment()
-        .put(
-            "BATON_JAVA_OPTIONS",
+    cluster
+        .nodes()
+        .restartWithOption(
+            name,
             "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:" + port);
-    assertThat(
-            launcher
-                .redirectErrorStream(true)
-                .redirectOutput(cluster.local().getLogFile("debugger").toFile())
-                .start()
-                .waitFor())
-        .isZero();
-    cluster.nodes().waitUntilReady(List.of(name));
 
     AttachingConnector connector =
         Bootstrap.virtualMachineManager().attachingConnectors().stream()

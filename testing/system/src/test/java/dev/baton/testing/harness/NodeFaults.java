@@ -2,6 +2,7 @@ package dev.baton.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.cli.local.NodeCommandLine;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
 import dev.baton.verify.api.Deadline;
@@ -67,6 +68,20 @@ public final class NodeFaults {
   public void startNodes(List<String> names) throws IOException, InterruptedException {
     launchNodes(names);
     waitUntilReady(names);
+  }
+
+  /** Kills the node, starts it with another JVM option, and waits until it is ready. */
+  public void restartWithOption(String name, String jvmOption)
+      throws IOException, InterruptedException {
+    killNodes(List.of(name));
+    ProcessBuilder launcher =
+        NodeCommandLine.buildCommand(
+            List.of(), List.of("local", "start-node", name, "--dir=" + cluster.getDirectory()));
+    launcher
+        .environment()
+        .merge("BATON_JAVA_OPTIONS", jvmOption, (others, option) -> others + " " + option);
+    assertThat(cluster.runProcess("start-node", launcher).exitCode()).isZero();
+    waitUntilReady(List.of(name));
   }
 
   /** Starts the nodes without waiting for them. */
