@@ -89,6 +89,9 @@
           <argLine>-Xmx4g @${maven.multiModuleProjectDirectory}/bin/jvm.options</argLine>
           <forkCount>${system.test.forks}</forkCount>
           <reuseForks>false</reuseForks>
+          <systemPropertyVariables>
+            <system.test.fork>0${surefire.forkNumber}</system.test.fork>
+          </systemPropertyVariables>
           <environmentVariables>
             <!-- Under light load, optimizing compilers in 17 JVMs would cost most of the CPU. -->
             <BATON_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</BATON_JAVA_OPTIONS>

@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.cli.local.NodeCommandLine;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
-import dev.baton.verify.api.Deadline;
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
@@ -103,34 +99,9 @@ public final class NodeFaults {
    * Confines the nodes together to the last {@code coreCount} of the cores that this process may
    * use.
    */
-  public void limitCores(List<String> names, int coreCount)
-      throws IOException, InterruptedException {
-    String mask =
-        Pattern.compile("Cpus_allowed:\\s+(\\S+)")
-            .matcher(Files.readString(Path.of("/proc/self/status")))
-            .results()
-            .findFirst()
-            .orElseThrow()
-            .group(1);
-    BigInteger cores = new BigInteger(mask.replace(",", ""), 16);
-    while (cores.bitCount() > coreCount) {
-      cores = cores.clearBit(cores.getLowestSetBit());
-    }
-    for (ProcessHandle process : findProcesses(names)) {
-      // taskset fails if one of the threads exits meanwhile.
-      ProcessBuilder command =
-          new ProcessBuilder(
-                  "taskset",
-                  "--all-tasks",
-                  "--pid",
-                  cores.toString(16),
-                  Long.toString(process.pid()))
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-      Deadline deadline = Deadline.after(EXIT_TIMEOUT);
-      while (command.start().waitFor() != 0) {
-        assertThat(deadline.isExpired()).as("%s keeps failing", command.command()).isFalse();
-      }
-    }
+  public void limitCores(List<String> names, int coreCount) throws IOException {
+    List<String> cores = CoreAffinity.listOwnCores().reversed().stream().limit(coreCount).toList();
+    findProcesses(names).forEach(process -> CoreAffinity.confineProcess(process, cores));
   }
 
   /** Empties the data directories of stopped nodes. */

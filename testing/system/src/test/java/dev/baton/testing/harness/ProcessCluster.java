@@ -48,8 +48,7 @@ public final class ProcessCluster
   /**
    * With fewer cores, the cluster's processes starve each other, and tests skip the time bounds.
    */
-  public static final boolean HAS_CORES_FOR_TIME_BOUNDS =
-      Runtime.getRuntime().availableProcessors() >= 8;
+  public static final boolean HAS_CORES_FOR_TIME_BOUNDS = CoreAffinity.claimForkCores() >= 8;
 
   private static final int DEFAULT_EVENTS_PER_SECOND = HAS_CORES_FOR_TIME_BOUNDS ? 1000 : 300;
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
