@@ -12,6 +12,7 @@ import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeStatus;
@@ -93,7 +94,7 @@ public final class PlacementManager {
             current.stream().map(Placement::jobNodes).toList(),
             selectJobNodes(snapshot.listNodes(Role.JOB)),
             JOB_TIMEOUT_MS);
-    List<List<String>> replicas =
+    List<ReplicaAssignment> replicas =
         planReplicas(
             current.stream()
                 .limit(snapshot.settings().partitionCount())
@@ -108,7 +109,7 @@ public final class PlacementManager {
               isTakeoverDue(snapshot, partition)
                   ? current.get(partition).writers()
                   : writers.get(partition),
-              snapshot.isDataPartition(partition) ? replicas.get(partition) : List.of(),
+              snapshot.isDataPartition(partition) ? replicas.get(partition).nodes() : List.of(),
               jobNodes.get(partition));
       if (!planned.equals(current.get(partition))) {
         Versioned<Placement> entry = snapshot.placements().get(partition);
@@ -214,7 +215,7 @@ public final class PlacementManager {
         .toList();
   }
 
-  private static List<List<String>> planReplicas(
+  private static List<ReplicaAssignment> planReplicas(
       List<List<String>> current, ClusterSnapshot snapshot) {
     List<NodeObservation> nodes = snapshot.listNodes(Role.QUERY);
     Set<String> presentNodes =
@@ -241,7 +242,7 @@ public final class PlacementManager {
                         .filter(
                             replica -> replica.stalenessMs() <= ClusterSnapshot.FRESHNESS_BOUND_MS)
                         .isPresent())
-        .planReplicas(current);
+        .planReplicas(current.stream().map(ReplicaAssignment::of).toList());
   }
 
   /** Stops retaining the log for replicas that were dropped, whose nodes may never return. */

@@ -1,23 +1,28 @@
 package dev.baton.controller.placement;
 
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.ReplicaAssignment;
+import dev.baton.metadata.registry.ReplicaAssignment.Moving;
+import dev.baton.metadata.registry.ReplicaAssignment.Stable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
  * Plans one step toward two replicas of each partition, in different zones and evenly spread.
  *
- * <p>Replicas hold data that the log no longer has, so a move takes two steps: the list becomes
- * {@code [outgoing, staying, incoming]}, and loses its head once the other two have caught up. No
- * replica, however long its node is down, is dropped unless another one has caught up.
+ * <p>Replicas hold data that the log no longer has, so a move adds the new replica before it drops
+ * the old one. No replica, however long its node is down, is dropped unless another one has caught
+ * up.
  */
 final class ReplicaPlanner {
   private interface MoveFilter {
-    boolean allowsMove(int partition, String outgoing, String incoming);
+    boolean allowsMove(int partition, String source, String destination);
   }
 
   private static final int REPLICA_COUNT = 2;
@@ -48,37 +53,51 @@ final class ReplicaPlanner {
     this.isCaughtUp = isCaughtUp;
   }
 
-  /** Returns the successors of the {@code current} lists, by partition. */
-  List<List<String>> planReplicas(List<List<String>> current) {
-    List<List<String>> planned = new ArrayList<>();
+  /** Returns the successors of the {@code current} assignments, by partition. */
+  List<ReplicaAssignment> planReplicas(List<ReplicaAssignment> current) {
+    List<ReplicaAssignment> planned = new ArrayList<>();
     LoadCounter loads = new LoadCounter(domains);
-    for (List<String> replicas : current) {
-      List<String> remaining = finishMove(planned.size(), replicas);
-      remaining.reversed().stream().limit(REPLICA_COUNT).forEach(node -> loads.addLoad(node, 1));
-      planned.add(remaining);
+    for (ReplicaAssignment assignment : current) {
+      ReplicaAssignment next =
+          assignment instanceof Moving move ? finishMove(planned.size(), move) : assignment;
+      listFinalNodes(next).forEach(node -> loads.addLoad(node, 1));
+      planned.add(next);
     }
-    planned.forEach(replicas -> addMissingReplicas(replicas, loads));
+
+    planned.replaceAll(assignment -> addMissingReplicas(assignment.nodes(), loads));
     for (int partition = 0; partition < planned.size(); partition++) {
-      repairReplicas(partition, planned.get(partition), loads);
+      if (planned.get(partition) instanceof Stable stable) {
+        planned.set(partition, repairReplicas(partition, stable, loads));
+      }
     }
     balanceReplicas(planned, loads);
     return planned;
   }
 
-  private List<String> finishMove(int partition, List<String> replicas) {
-    List<String> remaining = new ArrayList<>(replicas);
-    if (replicas.size() > REPLICA_COUNT) {
-      List<String> successors = replicas.subList(1, replicas.size());
-      if (countCaughtUp(partition, successors) == REPLICA_COUNT) {
-        remaining.removeFirst();
-      } else if (countCaughtUp(partition, replicas) > 0) {
-        successors.reversed().stream().filter(isLost).findFirst().ifPresent(remaining::remove);
-      }
-    }
-    return remaining;
+  private static List<String> listFinalNodes(ReplicaAssignment assignment) {
+    return switch (assignment) {
+      case Stable stable -> stable.nodes();
+      case Moving move -> List.of(move.staying(), move.incoming());
+    };
   }
 
-  private void addMissingReplicas(List<String> replicas, LoadCounter loads) {
+  private ReplicaAssignment finishMove(int partition, Moving move) {
+    if (countCaughtUp(partition, listFinalNodes(move)) == REPLICA_COUNT) {
+      return new Stable(listFinalNodes(move));
+    }
+    if (countCaughtUp(partition, move.nodes()) == 0) {
+      return move;
+    }
+    if (isLost.test(move.incoming())) {
+      return new Stable(List.of(move.outgoing(), move.staying()));
+    }
+    return isLost.test(move.staying())
+        ? new Stable(List.of(move.outgoing(), move.incoming()))
+        : move;
+  }
+
+  private ReplicaAssignment addMissingReplicas(List<String> present, LoadCounter loads) {
+    List<String> replicas = new ArrayList<>(present);
     for (int index = replicas.size(); index < REPLICA_COUNT; index++) {
       loads
           .findLeastLoaded(listCandidates(replicas))
@@ -87,89 +106,126 @@ final class ReplicaPlanner {
             loads.addLoad(node, 1);
           });
     }
+    return ReplicaAssignment.of(replicas);
   }
 
   /** Starts to replace a replica that is lost or that shares its peer's zone. */
-  private void repairReplicas(int partition, List<String> replicas, LoadCounter loads) {
-    for (int index = 0; index < REPLICA_COUNT && replicas.size() == REPLICA_COUNT; index++) {
-      String outgoing = replicas.get(index);
-      String staying = replicas.get(1 - index);
-      boolean isMisplaced =
-          isLost.test(outgoing) || domains.getDomain(outgoing).equals(domains.getDomain(staying));
-      if (isMisplaced && isCaughtUp.test(partition, staying)) {
-        loads
-            .findLeastLoaded(listCandidates(List.of(staying)))
-            .ifPresent(incoming -> startMove(replicas, outgoing, incoming, loads));
-      }
-    }
+  private ReplicaAssignment repairReplicas(int partition, Stable stable, LoadCounter loads) {
+    return tryStartMove(
+        stable,
+        loads,
+        (outgoing, staying) ->
+            isMisplaced(outgoing, staying) && isCaughtUp.test(partition, staying)
+                ? loads.findLeastLoaded(listCandidates(List.of(staying)))
+                : Optional.empty());
+  }
+
+  private boolean isMisplaced(String node, String peer) {
+    return isLost.test(node) || domains.getDomain(node).equals(domains.getDomain(peer));
   }
 
   /**
    * Prefers moves toward the layout of a new cluster, so that a node that returns regains its
    * shards.
    */
-  private void balanceReplicas(List<List<String>> planned, LoadCounter loads) {
+  private void balanceReplicas(List<ReplicaAssignment> planned, LoadCounter loads) {
     List<List<String>> initialLayout = new ArrayList<>();
     LoadCounter initialLoads = new LoadCounter(domains);
-    for (int partition = 0; partition < planned.size(); partition++) {
-      initialLayout.add(new ArrayList<>());
-      addMissingReplicas(initialLayout.getLast(), initialLoads);
-    }
-    // No move worsens the balance, so the two passes cannot undo each other.
     Set<String> divergedNodes = new HashSet<>();
-    for (int partition = 0; partition < planned.size(); partition++) {
-      planned.get(partition).stream()
-          .filter(Predicate.not(initialLayout.get(partition)::contains))
+    for (ReplicaAssignment assignment : planned) {
+      initialLayout.add(addMissingReplicas(List.of(), initialLoads).nodes());
+      assignment.nodes().stream()
+          .filter(Predicate.not(initialLayout.getLast()::contains))
           .forEach(divergedNodes::add);
     }
+
+    // No move worsens the balance, so the passes cannot undo each other.
+    MoveFilter restoresLayout =
+        (partition, outgoing, incoming) ->
+            initialLayout.get(partition).contains(incoming)
+                && !initialLayout.get(partition).contains(outgoing)
+                && loads.getLoad(outgoing)
+                    > Math.max(initialLoads.getLoad(outgoing), loads.getLoad(incoming));
+    MoveFilter improvesBalance =
+        (_, outgoing, incoming) -> loads.improvesBalance(outgoing, incoming);
+    while (cancelMoves(planned, loads, restoresLayout)) {}
+    cancelMoves(planned, loads, improvesBalance);
     startBalancingMoves(
         planned,
         loads,
         (partition, outgoing, incoming) ->
             !divergedNodes.contains(incoming)
-                && initialLayout.get(partition).contains(incoming)
-                && !initialLayout.get(partition).contains(outgoing)
-                && loads.getLoad(outgoing)
-                    > Math.max(initialLoads.getLoad(outgoing), loads.getLoad(incoming)));
-    startBalancingMoves(
-        planned, loads, (_, outgoing, incoming) -> loads.improvesBalance(outgoing, incoming));
+                && restoresLayout.allowsMove(partition, outgoing, incoming));
+    startBalancingMoves(planned, loads, improvesBalance);
+  }
+
+  /**
+   * Cancels each move whose outgoing node has returned, if {@code filter} allows its reverse.
+   * Returns whether there was one.
+   */
+  private boolean cancelMoves(
+      List<ReplicaAssignment> planned, LoadCounter loads, MoveFilter filter) {
+    boolean hasCancelled = false;
+    for (int partition = 0; partition < planned.size(); partition++) {
+      if (planned.get(partition) instanceof Moving(String outgoing, String staying, String incoming)
+          && listCandidates(List.of(staying)).contains(outgoing)
+          && countCaughtUp(partition, List.of(outgoing, staying)) == REPLICA_COUNT
+          && filter.allowsMove(partition, incoming, outgoing)) {
+        planned.set(partition, new Stable(List.of(outgoing, staying)));
+        loads.moveLoad(incoming, outgoing);
+        hasCancelled = true;
+      }
+    }
+    return hasCancelled;
   }
 
   private void startBalancingMoves(
-      List<List<String>> planned, LoadCounter loads, MoveFilter filter) {
+      List<ReplicaAssignment> planned, LoadCounter loads, MoveFilter filter) {
     LoadCounter incomingCounts = new LoadCounter(domains);
-    planned.stream()
-        .filter(replicas -> replicas.size() > REPLICA_COUNT)
-        .forEach(replicas -> incomingCounts.addLoad(replicas.getLast(), 1));
-    for (int partition = 0; partition < planned.size(); partition++) {
-      List<String> replicas = planned.get(partition);
-      if (countCaughtUp(partition, replicas) < REPLICA_COUNT) {
-        continue;
+    for (ReplicaAssignment assignment : planned) {
+      if (assignment instanceof Moving move) {
+        incomingCounts.addLoad(move.incoming(), 1);
       }
-      for (int index = 0; index < REPLICA_COUNT && replicas.size() == REPLICA_COUNT; index++) {
-        String outgoing = replicas.get(index);
-        int movingPartition = partition;
-        List<String> destinations =
-            listCandidates(List.of(replicas.get(1 - index))).stream()
-                .filter(node -> filter.allowsMove(movingPartition, outgoing, node))
-                .toList();
-        loads
-            .findLeastLoaded(destinations)
-            .filter(node -> incomingCounts.getLoad(node) < MAX_INCOMING_COUNT)
-            .ifPresent(incoming -> {
-              startMove(replicas, outgoing, incoming, loads);
-              incomingCounts.addLoad(incoming, 1);
-            });
+    }
+    for (int index = 0; index < planned.size(); index++) {
+      int partition = index;
+      if (planned.get(partition) instanceof Stable stable
+          && countCaughtUp(partition, stable.nodes()) == REPLICA_COUNT) {
+        ReplicaAssignment next =
+            tryStartMove(
+                stable,
+                loads,
+                (outgoing, staying) ->
+                    loads
+                        .findLeastLoaded(
+                            listCandidates(List.of(staying)).stream()
+                                .filter(node -> filter.allowsMove(partition, outgoing, node))
+                                .toList())
+                        .filter(node -> incomingCounts.getLoad(node) < MAX_INCOMING_COUNT));
+        if (next instanceof Moving move) {
+          planned.set(partition, move);
+          incomingCounts.addLoad(move.incoming(), 1);
+        }
       }
     }
   }
 
-  private static void startMove(
-      List<String> replicas, String outgoing, String incoming, LoadCounter loads) {
-    replicas.remove(outgoing);
-    replicas.addFirst(outgoing);
-    replicas.add(incoming);
-    loads.moveLoad(outgoing, incoming);
+  /**
+   * Moves the first replica for which {@code findIncoming}, given its node and its peer, returns a
+   * node.
+   */
+  private static ReplicaAssignment tryStartMove(
+      Stable stable, LoadCounter loads, BiFunction<String, String, Optional<String>> findIncoming) {
+    for (int index = 0; index < REPLICA_COUNT && stable.nodes().size() == REPLICA_COUNT; index++) {
+      String outgoing = stable.nodes().get(index);
+      String staying = stable.nodes().get(1 - index);
+      Optional<String> incoming = findIncoming.apply(outgoing, staying);
+      if (incoming.isPresent()) {
+        loads.moveLoad(outgoing, incoming.get());
+        return new Moving(outgoing, staying, incoming.get());
+      }
+    }
+    return stable;
   }
 
   private List<String> listCandidates(List<String> peers) {

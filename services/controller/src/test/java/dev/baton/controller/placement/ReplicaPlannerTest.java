@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.ReplicaAssignment;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlannerTest {
@@ -70,6 +72,24 @@ class ReplicaPlannerTest {
     assertThat(replicas.stream().map(Set::copyOf).toList()).isEqualTo(initial);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 4", "3, 6", "3, 256", "6, 256"})
+  void cancelsUnfinishedReplacementsWhenTheNodeReturns(int nodeCount, int partitionCount) {
+    nodes = PreferencePlannerTest.createNodes(nodeCount);
+    replicas = Collections.nCopies(partitionCount, List.of());
+    planUntilStable();
+    List<Set<String>> initial = replicas.stream().map(Set::copyOf).toList();
+    BiPredicate<Integer, String> hasCopy =
+        (partition, node) -> !lostNodes.contains(node) && initial.get(partition).contains(node);
+    lostNodes.add("node-1");
+    planStep(hasCopy);
+    assertThat(replicas).anyMatch(list -> list.size() == 3);
+
+    lostNodes.clear();
+    planStep(hasCopy);
+    assertThat(replicas.stream().map(Set::copyOf).toList()).isEqualTo(initial);
+  }
+
   @Test
   void randomFailuresNeverRemoveTheLastCopy() {
     Simulation.runSeeds(300, simulation -> new ReplicaPlannerTest().runRandomFailures(simulation));
@@ -107,7 +127,9 @@ class ReplicaPlannerTest {
         nodes.stream().map(NodeInfo::name).filter(node -> !lostNodes.contains(node)).toList();
     replicas =
         new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, isCaughtUp)
-            .planReplicas(replicas);
+            .planReplicas(replicas.stream().map(ReplicaAssignment::of).toList()).stream()
+                .map(ReplicaAssignment::nodes)
+                .toList();
   }
 
   private void planUntilStable() {
