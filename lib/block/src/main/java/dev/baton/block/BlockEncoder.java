@@ -2,7 +2,7 @@ package dev.baton.block;
 
 /** Passes a {@link ColumnSet} to a {@link BlockWriter}. Reusable. */
 final class BlockEncoder {
-  private final BlockWriter writer = new BlockWriter();
+  final BlockWriter writer = new BlockWriter();
   private long[] scratch = new long[0];
 
   byte[] encodeBlock(ColumnSet columns, SliceTable names, int rowCount) {
@@ -23,7 +23,7 @@ final class BlockEncoder {
     return column.valueCount > 0 || column.nameIndex < 0;
   }
 
-  private void writeColumn(ColumnBuilder column, SliceTable names, int rowCount) {
+  void writeColumn(ColumnBuilder column, SliceTable names, int rowCount) {
     int name = column.nameIndex;
     writer.beginColumn(
         column.type,

@@ -8,6 +8,7 @@ import dev.baton.common.Json;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,22 @@ class BlockRoundTripTest {
         merger.addBlock(Block.open(block));
       }
       assertThat(TestBlocks.exportRows(merger.build())).isEqualTo(expectedMerged);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void subsetHasExactlyTheSelectedRows(long seed) {
+    random = new SplittableRandom(seed);
+    for (int round = 0; round < 100; round++) {
+      List<JsonNode> rows = putRandomRows(random.nextInt(VALUE_KIND_COUNT));
+      Block block = Block.open(builder.build());
+      BitSet selected = new BitSet();
+      IntStream.range(0, rows.size()).filter(_ -> random.nextBoolean()).forEach(selected::set);
+      if (!selected.isEmpty()) {
+        assertThat(TestBlocks.exportTrees(BlockSubset.encodeRows(block, selected)))
+            .isEqualTo(selected.stream().mapToObj(rows::get).toList());
+      }
     }
   }
 

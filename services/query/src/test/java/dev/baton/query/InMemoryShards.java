@@ -7,6 +7,7 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.replica.History;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.Shards;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +61,7 @@ final class InMemoryShards implements Shards {
 
   final AtomicInteger openSnapshotCount = new AtomicInteger();
   final Set<Integer> corruptPartitions = ConcurrentHashMap.newKeySet();
+  volatile History history = new History(0, List.of());
   volatile long stalenessMs;
 
   private final Map<Integer, List<MemoryBlock>> blocksByPartition = new HashMap<>();
@@ -78,6 +81,11 @@ final class InMemoryShards implements Shards {
       @Override
       public Checkpoint checkpoint() {
         return new Checkpoint(new Position(1, blocks.size()), getEndSequence(blocks), 0);
+      }
+
+      @Override
+      public Optional<History> findHistory(int environmentId) {
+        return Optional.ofNullable(history);
       }
 
       @Override

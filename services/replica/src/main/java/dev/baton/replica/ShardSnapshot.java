@@ -2,6 +2,8 @@ package dev.baton.replica;
 
 import dev.baton.common.CorruptDataException;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.ReadResult;
+import java.util.Optional;
 
 /**
  * An immutable prefix of one partition. Its files stay readable until it is closed. Thread-safe.
@@ -15,6 +17,9 @@ public interface ShardSnapshot extends AutoCloseable {
 
   /** Returns a time as {@link ReadResult#freshAsOfMs()} defines it. */
   long freshAsOfMs();
+
+  /** Returns nothing at feature level 1, where no reply between nodes can carry it. */
+  Optional<History> findHistory(int environmentId);
 
   /**
    * Returns an environment's blocks in sequence order, loaded lazily. It omits those that have no

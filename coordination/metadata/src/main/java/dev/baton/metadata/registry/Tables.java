@@ -23,6 +23,9 @@ public final class Tables {
   public static final Table<Environment> ENVIRONMENTS =
       new Table<>("environments", Environment.class, 64);
 
+  /** By {@link Deletion#key()}. */
+  public static final Table<Deletion> DELETIONS = new Table<>("deletions", Deletion.class, 256);
+
   /** By decimal partition. */
   public static final Table<Route> ROUTES = new Table<>("routes", Route.class, 0);
 

@@ -102,9 +102,14 @@ final class ShardScan {
               end.position().epoch(),
               end.position().offset(),
               end.sequence(),
-              Math.max(0, ThreadEventLoop.readMonotonicMs() - snapshot.freshAsOfMs()));
+              // A replica that was never fresh reports the time since 1970.
+              Math.clamp(
+                  ThreadEventLoop.readMonotonicMs() - snapshot.freshAsOfMs(),
+                  0,
+                  System.currentTimeMillis()));
       checkConsistency(prefix);
-      coverage.add(prefix);
+      coverage.add(
+          snapshot.findHistory(request.environmentId()).map(prefix::withHistory).orElse(prefix));
     } catch (UnavailableException e) {
       refusals.put(partition, String.valueOf(e.getMessage()));
     }

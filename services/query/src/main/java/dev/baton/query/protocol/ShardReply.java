@@ -1,11 +1,17 @@
 package dev.baton.query.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.baton.common.Json;
 import dev.baton.query.spec.Coverage;
+import dev.baton.replica.History;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * One node's answer. Each requested partition is in either {@code coverage} or {@code refusals}.
@@ -18,7 +24,13 @@ public record ShardReply(
     List<Coverage> coverage, Map<Integer, String> refusals, List<byte[]> partials) {
   private static final int COVERAGE_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
 
-  private record Refusals(Map<Integer, String> reasons) {}
+  /** Both maps are by partition. {@code histories} is absent at feature level 1. */
+  private record Details(
+      Map<Integer, String> reasons,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          Map<Integer, History> histories) {
+    static final Details NONE = new Details(Map.of(), Map.of());
+  }
 
   public long countPartialBytes() {
     long byteCount = 0;
@@ -29,12 +41,21 @@ public record ShardReply(
   }
 
   /**
-   * Returns frames: the coverage, the refusals as JSON unless there are none, and the partial
-   * results.
+   * Returns frames: the coverage, the {@link Details} as JSON unless there are none, and the
+   * partial results.
    */
   byte[] toBytes() {
     ByteBuffer prefixes = ByteBuffer.allocate(coverage.size() * COVERAGE_BYTES);
+    Details details = new Details(refusals, new TreeMap<>());
     for (Coverage prefix : coverage) {
+      if (prefix.firstSequence() != null) {
+        details
+            .histories()
+            .put(
+                prefix.partition(),
+                new History(
+                    prefix.firstSequence(), Objects.requireNonNullElse(prefix.gaps(), List.of())));
+      }
       prefixes
           .putInt(prefix.partition())
           .putInt(prefix.epoch())
@@ -44,22 +65,23 @@ public record ShardReply(
     }
     List<byte[]> frames = new ArrayList<>();
     frames.add(prefixes.array());
-    frames.add(refusals.isEmpty() ? new byte[0] : Json.toBytes(new Refusals(refusals)));
+    frames.add(details.equals(Details.NONE) ? new byte[0] : Json.toBytes(details));
     frames.addAll(partials);
     return Frames.joinFrames(frames);
   }
 
   static ShardReply parse(byte[] bytes) {
     List<byte[]> frames = Frames.splitFrames(bytes);
+    Details details =
+        frames.get(1).length == 0 ? Details.NONE : Json.parse(frames.get(1), Details.class);
     List<Coverage> coverage = new ArrayList<>();
     for (ByteBuffer input = ByteBuffer.wrap(frames.getFirst()); input.hasRemaining(); ) {
-      coverage.add(
+      Coverage prefix =
           new Coverage(
-              input.getInt(), input.getInt(), input.getLong(), input.getLong(), input.getLong()));
+              input.getInt(), input.getInt(), input.getLong(), input.getLong(), input.getLong());
+      History history = details.histories().get(prefix.partition());
+      coverage.add(history == null ? prefix : prefix.withHistory(history));
     }
-    return new ShardReply(
-        coverage,
-        frames.get(1).length == 0 ? Map.of() : Json.parse(frames.get(1), Refusals.class).reasons(),
-        frames.subList(2, frames.size()));
+    return new ShardReply(coverage, details.reasons(), frames.subList(2, frames.size()));
   }
 }

@@ -22,7 +22,9 @@ public record Consistency(List<Coverage> minimums, boolean allowStale, @Nullable
 
   static Consistency of(List<String> minPositions, List<Coverage> minCoverage, boolean allowStale) {
     Map<Integer, Coverage> minimums =
-        Stream.concat(minPositions.stream().map(Consistency::parsePosition), minCoverage.stream())
+        Stream.concat(
+                minPositions.stream().map(Consistency::parsePosition),
+                minCoverage.stream().map(Coverage::withoutHistory))
             .collect(Collectors.toMap(Coverage::partition, minimum -> minimum, Coverage::extendTo));
     return new Consistency(List.copyOf(minimums.values()), allowStale, null);
   }

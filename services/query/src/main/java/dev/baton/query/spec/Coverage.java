@@ -1,14 +1,48 @@
 package dev.baton.query.spec;
 
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
+import dev.baton.replica.History;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The prefix of one partition that an answer covers: the events below {@code sequence}, and the
  * positions below {@code (epoch, offset)}.
  *
  * @param stalenessMs every batch acked longer ago than this is in the prefix
+ * @param firstSequence the environment's events below it may have been dropped; null at feature
+ *     level 1
+ * @param gaps ranges of the prefix whose events are lost; null if there are none
  */
-public record Coverage(int partition, int epoch, long offset, long sequence, long stalenessMs) {
+public record Coverage(
+    int partition,
+    int epoch,
+    long offset,
+    long sequence,
+    long stalenessMs,
+    @Nullable Long firstSequence,
+    @Nullable List<SequenceRange> gaps) {
+  public Coverage(int partition, int epoch, long offset, long sequence, long stalenessMs) {
+    this(partition, epoch, offset, sequence, stalenessMs, null, null);
+  }
+
+  public Coverage withHistory(History history) {
+    return new Coverage(
+        partition,
+        epoch,
+        offset,
+        sequence,
+        stalenessMs,
+        history.firstSequence(),
+        history.gaps().isEmpty() ? null : history.gaps());
+  }
+
+  /** Returns only the end of the prefix, which a node of any feature level can parse. */
+  Coverage withoutHistory() {
+    return new Coverage(partition, epoch, offset, sequence, stalenessMs);
+  }
+
   /** Returns whether this prefix contains {@code minimum}, a prefix of the same partition. */
   public boolean containsPrefix(Coverage minimum) {
     return sequence >= minimum.sequence && toPosition().compareTo(minimum.toPosition()) >= 0;

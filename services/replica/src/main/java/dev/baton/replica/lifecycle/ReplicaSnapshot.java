@@ -5,6 +5,7 @@ import dev.baton.block.BlockHeader;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
+import dev.baton.replica.History;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.StoredBlock;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +58,11 @@ final class ReplicaSnapshot implements ShardSnapshot {
   @Override
   public Checkpoint checkpoint() {
     return committed.position().compareTo(tailEnd.position()) > 0 ? committed : tailEnd;
+  }
+
+  @Override
+  public Optional<History> findHistory(int environmentId) {
+    return Optional.empty();
   }
 
   @Override

@@ -1,0 +1,41 @@
+package dev.baton.metadata.registry;
+
+import dev.baton.common.Secrets;
+import dev.baton.metadata.Table;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tombstone of an environment or a dataset. It is never removed, so that an old disk cannot
+ * bring the events back.
+ *
+ * @param environment the name at the time of the request
+ * @param dataset in lower case; null if the whole environment is deleted
+ * @param endSequences by partition: the events below this sequence are erased
+ * @param completionTimeMs when no query node had the events any more
+ */
+public record Deletion(
+    int environmentId,
+    String environment,
+    @Nullable String dataset,
+    Map<Integer, Long> endSequences,
+    long requestTimeMs,
+    @Nullable Long completionTimeMs) {
+  public static Deletion ofEnvironment(Environment environment, long requestTimeMs) {
+    Map<Integer, Long> endSequences = new TreeMap<>();
+    environment.partitions().forEach(partition -> endSequences.put(partition, Long.MAX_VALUE));
+    return new Deletion(
+        environment.id(), environment.name(), null, endSequences, requestTimeMs, null);
+  }
+
+  /** Returns the key in {@link Tables#DELETIONS}. */
+  public String key() {
+    return Table.formatKey(environmentId)
+        + (dataset == null ? "" : ":" + Secrets.hashSecret(dataset));
+  }
+
+  public Deletion withCompletionTime(long timeMs) {
+    return new Deletion(environmentId, environment, dataset, endSequences, requestTimeMs, timeMs);
+  }
+}
