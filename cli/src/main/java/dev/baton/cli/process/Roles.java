@@ -102,24 +102,23 @@ final class Roles {
         trackService(
             MetadataServer.start(
                 settings,
-                index ->
+                (index, request) ->
                     node.cluster()
                         .rpc()
                         .call(
                             controllers.get(index).rpcEndpoint(),
                             READ_HISTORY,
-                            node.self().name(),
+                            request,
                             HISTORY_TIMEOUT_MS)));
     node.rpc().addMethod(MetadataProtocol.METHOD, server::handleRequest);
     node.rpc()
         .addMethod(
             READ_HISTORY,
-            _ -> CompletableFuture.supplyAsync(server::readHistory, Thread::startVirtualThread));
-    node.health()
-        .addReadinessCheck(() ->
-            server.isServing()
-                ? List.of()
-                : List.of("no metadata quorum; a controller that starts waits for all others"));
+            request ->
+                CompletableFuture.supplyAsync(
+                    () -> server.readHistory(request), Thread::startVirtualThread));
+    node.health().addReadinessCheck(server::listProblems);
+    node.health().addConditionSource(server::listConditions);
     return server;
   }
 

@@ -1,6 +1,6 @@
 package dev.baton.metadata;
 
-import dev.baton.common.ConflictException;
+import dev.baton.common.Backoff;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import java.util.List;
@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Linearizable tables with multi-entry compare-and-set. Thread-safe and non-blocking. Calls retry
@@ -46,19 +47,35 @@ public interface MetadataStore {
   /** Returns whether a controller with a quorum has answered within about a second. */
   boolean isConnected();
 
-  /** Stores {@code update} of the current value, and repeats that after each conflict. */
+  /**
+   * Completes after a random delay. The store owns clock and randomness, so a simulation can too.
+   */
+  CompletableFuture<Void> awaitBackoff(Backoff backoff, int failureCount);
+
+  /** Completes once every cache has all changes that were committed before this call. */
+  CompletableFuture<Void> refreshCaches();
+
+  /**
+   * Stores {@code update} of the current value, and repeats that as {@link #commitPlanned} does.
+   */
   default <T> CompletableFuture<Versioned<T>> updateEntry(
       Table<T> table, String key, Function<Optional<T>, T> update) {
-    return readEntry(table, key)
-        .thenCompose(current -> {
-          T value = update.apply(current.map(Versioned::value));
-          long expectedVersion = current.map(Versioned::version).orElse(Versioned.ABSENT);
-          return commit(List.of(table.put(key, value, expectedVersion)))
-              .thenApply(version -> new Versioned<>(value, version))
-              .exceptionallyCompose(failure ->
-                  Futures.unwrapCause(failure) instanceof ConflictException
-                      ? updateEntry(table, key, update)
-                      : CompletableFuture.failedFuture(failure));
-        });
+    return commitPlanned(() ->
+        readEntry(table, key)
+            .thenApply(current -> {
+              T value = update.apply(current.map(Versioned::value));
+              long expectedVersion = current.map(Versioned::version).orElse(Versioned.ABSENT);
+              return new CommitPlan<>(List.of(table.put(key, value, expectedVersion)), value);
+            }));
+  }
+
+  /**
+   * Commits the changes of {@code planner}, and completes with its result. After a conflict it
+   * plans again, with a growing delay, and fails with {@code UnavailableException} after several
+   * seconds.
+   */
+  default <T> CompletableFuture<Versioned<T>> commitPlanned(
+      Supplier<CompletableFuture<CommitPlan<T>>> planner) {
+    return new ConflictRetry<>(this, planner).runAttempt(1);
   }
 }

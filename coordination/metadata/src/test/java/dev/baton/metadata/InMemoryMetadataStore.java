@@ -1,5 +1,6 @@
 package dev.baton.metadata;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Json;
 import dev.baton.common.Versioned;
@@ -31,6 +32,16 @@ public final class InMemoryMetadataStore implements MetadataStore {
         .keySet()
         .forEach(key -> getCache(table).getEntry(key).ifPresent(entry -> result.put(key, entry)));
     return CompletableFuture.completedFuture(result);
+  }
+
+  @Override
+  public CompletableFuture<Void> refreshCaches() {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitBackoff(Backoff backoff, int failureCount) {
+    return CompletableFuture.allOf();
   }
 
   @Override

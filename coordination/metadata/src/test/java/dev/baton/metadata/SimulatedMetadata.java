@@ -1,5 +1,6 @@
 package dev.baton.metadata;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.Versioned;
 import dev.baton.log.simulation.SimulatedNetwork;
 import dev.baton.log.simulation.SimulatedProcess;
@@ -54,6 +55,18 @@ public final class SimulatedMetadata {
     @Override
     public <T> CompletableFuture<SortedMap<String, Versioned<T>>> readTable(Table<T> table) {
       return network.call(process, HOST, TIMEOUT_MS, () -> store.readTable(table));
+    }
+
+    @Override
+    public CompletableFuture<Void> refreshCaches() {
+      throw new UnsupportedOperationException("no simulated component refreshes its caches");
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitBackoff(Backoff backoff, int failureCount) {
+      CompletableFuture<Void> elapsed = new CompletableFuture<>();
+      process.schedule(backoff.computeDelayMs(failureCount), () -> elapsed.complete(null));
+      return elapsed;
     }
 
     @Override

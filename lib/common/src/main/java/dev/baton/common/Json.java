@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.cfg.MapperBuilder;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -82,6 +83,30 @@ public final class Json {
       throw new InvalidInputException("syntax error: " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new InvalidInputException("invalid text encoding: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Parses JSON that Baton has stored in {@code source}, and whose checksum was valid.
+   *
+   * @throws UnsupportedVersionException for an unknown field, enum value or subtype
+   * @throws CorruptDataException for any other mismatch
+   */
+  public static <T> T parseStored(byte[] bytes, Class<T> type, String source) {
+    try {
+      return parse(bytes, type);
+    } catch (InvalidInputException e) {
+      throw switch (e.getCause()) {
+        case UnrecognizedPropertyException unknown ->
+            new UnsupportedVersionException(
+                source, "the field \"" + unknown.getPropertyName() + "\"");
+        case InvalidFormatException invalid when invalid.getTargetType().isEnum() ->
+            new UnsupportedVersionException(source, "the value \"" + invalid.getValue() + "\"");
+        case InvalidTypeIdException unknown when unknown.getTypeId() != null ->
+            new UnsupportedVersionException(source, "the type \"" + unknown.getTypeId() + "\"");
+        case null, default ->
+            new CorruptDataException(source + " is malformed: " + e.getMessage(), e);
+      };
     }
   }
 

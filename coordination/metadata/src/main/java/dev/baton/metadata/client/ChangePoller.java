@@ -7,6 +7,7 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.protocol.MetadataRequest;
 import dev.baton.metadata.protocol.TableChanges;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,11 @@ final class ChangePoller {
   /** Bounds the replies that a burst of changes costs the controllers. */
   private static final long POLL_DELAY_MS = 40;
 
+  /** Has no pages. A poll for its initial state is answered at once. */
+  private static final String EMPTY_TABLE = "empty";
+
   private final EventLoop loop;
+  private final List<CompletableFuture<Void>> refreshes = new ArrayList<>();
   private final Map<String, TableFollower<?>> followers = new ConcurrentHashMap<>();
   private @Nullable ControllerChannel channel;
   private long pollCount;
@@ -45,6 +50,7 @@ final class ChangePoller {
 
   /** Continues on {@code next}, once its controller has all that the previous one had. */
   void followChannel(ControllerChannel next) {
+    refreshes.clear(); // Their operations are repeated on the new channel.
     loop.onCompletion(
         next.sendRequest(new MetadataRequest.Read(List.of(), true)),
         _ -> {
@@ -52,6 +58,18 @@ final class ChangePoller {
           sendPoll();
         },
         _ -> {});
+  }
+
+  /** Completes once the caches have everything that was committed before this call. */
+  CompletableFuture<Void> refreshOn(ControllerChannel current) {
+    return current
+        .sendRequest(new MetadataRequest.Read(List.of(), true))
+        .thenCompose(_ -> {
+          CompletableFuture<Void> refreshed = new CompletableFuture<>();
+          refreshes.add(refreshed);
+          sendPoll();
+          return refreshed;
+        });
   }
 
   /** Supersedes the outstanding poll. After a failure, the next channel resumes the polls. */
@@ -62,6 +80,9 @@ final class ChangePoller {
     long pollNumber = ++pollCount;
     Map<String, Long> zxids = new HashMap<>();
     followers.forEach((table, follower) -> zxids.put(table, follower.zxid()));
+    if (!refreshes.isEmpty()) {
+      zxids.put(EMPTY_TABLE, MetadataRequest.Poll.INITIAL_ZXID);
+    }
     loop.onCompletion(
         channel.sendRequest(new MetadataRequest.Poll(zxids)),
         reply -> {
@@ -73,10 +94,17 @@ final class ChangePoller {
   }
 
   private void applyReply(Map<String, TableChanges> changesByTable) {
-    changesByTable.forEach(
-        (table, changes) -> requireNonNull(followers.get(table)).applyChanges(changes));
-    if (changesByTable.isEmpty()
-        || changesByTable.values().stream().anyMatch(TableChanges::truncated)) {
+    changesByTable.forEach((table, changes) -> {
+      if (!table.equals(EMPTY_TABLE)) {
+        requireNonNull(followers.get(table)).applyChanges(changes);
+      }
+    });
+    boolean isTruncated = changesByTable.values().stream().anyMatch(TableChanges::truncated);
+    if (!isTruncated) {
+      refreshes.forEach(refreshed -> refreshed.complete(null));
+      refreshes.clear();
+    }
+    if (changesByTable.isEmpty() || isTruncated) {
       sendPoll();
     } else {
       loop.schedule(POLL_DELAY_MS, this::sendPoll);

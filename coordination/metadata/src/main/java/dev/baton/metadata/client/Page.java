@@ -66,7 +66,10 @@ record Page(String path, PageVersion version, Map<String, Versioned<byte[]>> ent
   }
 
   static <T> Versioned<T> parseEntry(Table<T> table, Versioned<byte[]> entry) {
-    return new Versioned<>(Json.parse(entry.value(), table.valueType()), entry.version());
+    return new Versioned<>(
+        Json.parseStored(
+            entry.value(), table.valueType(), "an entry of metadata table " + table.name()),
+        entry.version());
   }
 
   long getVersion(String key) {

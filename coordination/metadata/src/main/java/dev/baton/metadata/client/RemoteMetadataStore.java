@@ -1,5 +1,6 @@
 package dev.baton.metadata.client;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The client of the controllers' metadata. It connects in the background. */
 public final class RemoteMetadataStore implements MetadataStore, Service {
@@ -71,6 +73,20 @@ public final class RemoteMetadataStore implements MetadataStore, Service {
   @Override
   public <T> CompletableFuture<TableCache<T>> watchTable(Table<T> table) {
     return poller.watchTable(table);
+  }
+
+  @Override
+  public CompletableFuture<Void> refreshCaches() {
+    return client.runOperation(poller::refreshOn);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitBackoff(Backoff backoff, int failureCount) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    loop.schedule(
+        backoff.drawDelayMs(failureCount, ThreadLocalRandom.current()),
+        () -> elapsed.complete(null));
+    return elapsed;
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.baton.metadata.registry;
 
 import dev.baton.common.ConflictException;
-import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
+import dev.baton.metadata.CommitPlan;
 import dev.baton.metadata.MetadataStore;
 import java.util.Collection;
 import java.util.List;
@@ -31,22 +31,22 @@ public final class ConsumerRegistration {
    */
   public CompletableFuture<ConsumerProgress> registerPartitions(Collection<Integer> partitions) {
     return metadata
-        .readEntry(Tables.RETENTION, Tables.SINGLETON_KEY)
-        .thenCompose(retention ->
+        .commitPlanned(() ->
             metadata
-                .readEntry(Tables.CONSUMERS, key)
-                .thenCompose(current ->
-                    commitRegistration(
-                        partitions,
-                        retention.orElse(
-                            new Versioned<>(new Retention(Map.of()), Versioned.ABSENT)),
-                        current.orElse(
-                            new Versioned<>(
-                                new ConsumerProgress(kind, name, Map.of()), Versioned.ABSENT)))))
-        .exceptionallyCompose(failure ->
-            Futures.unwrapCause(failure) instanceof ConflictException
-                ? registerPartitions(partitions)
-                : CompletableFuture.failedFuture(failure));
+                .readEntry(Tables.RETENTION, Tables.SINGLETON_KEY)
+                .thenCompose(retention ->
+                    metadata
+                        .readEntry(Tables.CONSUMERS, key)
+                        .thenApply(current ->
+                            planRegistration(
+                                partitions,
+                                retention.orElse(
+                                    new Versioned<>(new Retention(Map.of()), Versioned.ABSENT)),
+                                current.orElse(
+                                    new Versioned<>(
+                                        new ConsumerProgress(kind, name, Map.of()),
+                                        Versioned.ABSENT))))))
+        .thenApply(Versioned::value);
   }
 
   /**
@@ -70,7 +70,7 @@ public final class ConsumerRegistration {
     return updatePartitions(stored -> partitions.forEach(stored::remove));
   }
 
-  private CompletableFuture<ConsumerProgress> commitRegistration(
+  private CommitPlan<ConsumerProgress> planRegistration(
       Collection<Integer> partitions,
       Versioned<Retention> retention,
       Versioned<ConsumerProgress> current) {
@@ -80,12 +80,11 @@ public final class ConsumerRegistration {
           partition, new PartitionProgress(retention.value().startOf(partition), List.of()));
     }
     ConsumerProgress progress = new ConsumerProgress(kind, name, registered);
-    return metadata
-        .commit(
-            List.of(
-                Tables.CONSUMERS.put(key, progress, current.version()),
-                Tables.RETENTION.put(Tables.SINGLETON_KEY, retention.value(), retention.version())))
-        .thenApply(_ -> progress);
+    return new CommitPlan<>(
+        List.of(
+            Tables.CONSUMERS.put(key, progress, current.version()),
+            Tables.RETENTION.put(Tables.SINGLETON_KEY, retention.value(), retention.version())),
+        progress);
   }
 
   private CompletableFuture<ConsumerProgress> updatePartitions(

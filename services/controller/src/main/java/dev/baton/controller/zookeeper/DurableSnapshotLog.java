@@ -1,43 +1,181 @@
 package dev.baton.controller.zookeeper;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
+import dev.baton.common.FatalErrors;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /**
- * Syncs every snapshot. ZooKeeper syncs only those that it receives from a leader, although it
- * cannot start without one, and purging deletes the transactions before them.
+ * ZooKeeper's storage, which keeps the {@link SyncRecord} and syncs every snapshot: ZooKeeper syncs
+ * only those that it receives, although purging deletes the transactions before them. A failed
+ * write halts the process, because a repeated fsync may succeed without the data. Thread-safe.
  */
 final class DurableSnapshotLog extends FileTxnSnapLog {
-  DurableSnapshotLog(Path directory) throws IOException {
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+  /** Each start begins a log, and resets the count by which ZooKeeper schedules its snapshots. */
+  private static final int MAX_LOG_COUNT = 4;
+
+  private static final long NO_ZXID = -1;
+
+  private interface StorageCall<T> {
+    T run() throws IOException;
+  }
+
+  private final MemberStateFile stateFile;
+  private final Object snapshotLock = new Object();
+  private long unsyncedZxid = NO_ZXID;
+  private boolean startsNewLog = true;
+  private boolean hasUnsyncedName;
+  private volatile boolean isStopped;
+
+  DurableSnapshotLog(Path directory, MemberStateFile stateFile) throws IOException {
     super(directory.toFile(), directory.toFile());
+    this.stateFile = stateFile;
   }
 
   @Override
-  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
-      throws IOException {
-    File snapshot = super.save(tree, sessions, true);
-    DurableFiles.syncPath(getSnapDir().toPath());
-    return snapshot;
+  public synchronized boolean append(Request request) throws IOException {
+    boolean isAppended = callOrHalt(() -> super.append(request));
+    if (isAppended) {
+      unsyncedZxid = request.getHdr().getZxid();
+      hasUnsyncedName |= startsNewLog;
+      startsNewLog = false;
+    }
+    return isAppended;
   }
 
-  /** Moves all files aside in one step, and keeps them for inspection. */
-  void quarantineFiles() {
-    Path directory = getSnapDir().toPath();
+  @Override
+  public synchronized void commit() throws IOException {
+    long syncedZxid = callOrHalt(this::syncLog);
+    if (syncedZxid != NO_ZXID) {
+      stateFile.updateSynced(synced -> synced.withLogEnd(syncedZxid));
+      unsyncedZxid = NO_ZXID;
+    }
+  }
+
+  @Override
+  public synchronized void rollLog() throws IOException {
+    super.rollLog();
+    startsNewLog = true;
+  }
+
+  @Override
+  public synchronized boolean truncateLog(long zxid) {
+    stateFile.updateSynced(synced -> synced.withLogEnd(zxid));
+    startsNewLog = true;
+    unsyncedZxid = NO_ZXID;
+    return super.truncateLog(zxid);
+  }
+
+  /** ZooKeeper reads its log again at each election, and must not vote with less than it synced. */
+  @Override
+  public long fastForwardFromEdits(
+      DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
+    Set<Long> missingZxids =
+        new TreeSet<>(
+            stateFile.getState().synced().withSnapshot(tree.lastProcessedZxid).syncedZxids());
+    return callOrHalt(() -> {
+      long lastZxid =
+          super.fastForwardFromEdits(
+              tree,
+              sessions,
+              (header, transaction, digest) -> {
+                missingZxids.remove(header.getZxid());
+                listener.onTxnLoaded(header, transaction, digest);
+              });
+      if (!missingZxids.isEmpty()) {
+        throw new IOException(
+            "the logs in %s have lost transaction 0x%x; a restart repairs them"
+                .formatted(getDataLogDir(), missingZxids.iterator().next()));
+      }
+      return lastZxid;
+    });
+  }
+
+  /**
+   * Skips the snapshot with which a new leader begins. The log has all its content, and followers
+   * would time out while a slow disk syncs it.
+   */
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
+      throws IOException {
+    if (!syncSnap && Thread.currentThread() instanceof QuorumPeer) {
+      return findMostRecentSnapshot();
+    }
+    synchronized (snapshotLock) {
+      long zxid = tree.lastProcessedZxid;
+      File snapshot = new File(getSnapDir(), Util.makeSnapshotName(zxid));
+      File temporary = new File(getSnapDir(), "unfinished-snapshot");
+      new FileSnap(getSnapDir()).serialize(tree, sessions, temporary, false);
+      DurableFiles.syncPath(temporary.toPath());
+      Files.move(temporary.toPath(), snapshot.toPath(), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncPath(getSnapDir().toPath());
+      stateFile.updateSynced(synced -> synced.withSnapshot(zxid));
+      return snapshot;
+    }
+  }
+
+  /** Reads all files that a restart would need, and returns their fault. */
+  Optional<String> findDamage() {
     try {
-      Files.move(directory, directory.resolveSibling("damaged-" + System.currentTimeMillis()));
-      Files.createDirectory(directory);
-      DurableFiles.syncPath(requireNonNull(directory.getParent()));
+      VerifiedFiles.verifyDirectory(getSnapDir().toPath(), stateFile.getState().synced());
+      return Optional.empty();
+    } catch (IOException | CorruptDataException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  boolean needsSnapshot() {
+    return getSnapshotLogs(stateFile.getState().synced().snapshotZxid()).length > MAX_LOG_COUNT;
+  }
+
+  /** ZooKeeper's own schedule is hourly at best. */
+  void purgeOldFiles() throws IOException {
+    File directory = getSnapDir().getParentFile();
+    PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
+  }
+
+  /**
+   * ZooKeeper's shutdown closes the files under its own threads, whose failures are then expected.
+   */
+  void markStopped() {
+    isStopped = true;
+  }
+
+  private long syncLog() throws IOException {
+    super.commit();
+    if (hasUnsyncedName) {
+      DurableFiles.syncPath(getDataLogDir().toPath());
+      hasUnsyncedName = false;
+    }
+    return unsyncedZxid;
+  }
+
+  private <T> T callOrHalt(StorageCall<T> call) throws IOException {
+    try {
+      return call.run();
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      if (!isStopped) {
+        FatalErrors.haltProcess(e);
+      }
+      throw e;
     }
   }
 }

@@ -2,19 +2,14 @@ package dev.baton.controller.zookeeper;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -26,10 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper server that distrusts its disk after each start, because it cannot tell an old disk
- * from a current one. With a lagging member it could otherwise elect a leader that lacks committed
- * transactions. So until its first synchronization it accepts a leader only if every member answers
- * and none is ahead of that leader. Elections run on the peer's own thread.
+ * A ZooKeeper server that votes only as its {@link VotingGuard} permits. Elections run on the
+ * peer's own thread.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -38,19 +31,21 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** Enough for the other members to elect one of themselves. */
   private static final long LOST_LEADER_EXCLUSION_MS = 700;
 
-  private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
+  /** One minute, for a member that copies a large snapshot to a slow disk. */
+  private static final int MAX_INIT_LIMIT_TICKS = 300;
 
-  private final IntFunction<CompletableFuture<MemberHistory>> historyByIndex;
+  private final MemberStateFile stateFile;
+  private final VotingGuard guard;
   private final DurableSnapshotLog storage;
   private volatile @Nullable ZKDatabase database;
-  private volatile boolean hasSynchronized;
+  private volatile @Nullable String refusal;
   private long lostLeaderId;
   private long exclusionEndMs = Long.MIN_VALUE;
 
-  GuardedQuorumPeer(
-      IntFunction<CompletableFuture<MemberHistory>> historyByIndex, DurableSnapshotLog storage)
+  GuardedQuorumPeer(MemberStateFile stateFile, VotingGuard guard, DurableSnapshotLog storage)
       throws SaslException {
-    this.historyByIndex = historyByIndex;
+    this.stateFile = stateFile;
+    this.guard = guard;
     this.storage = storage;
   }
 
@@ -66,48 +61,67 @@ final class GuardedQuorumPeer extends QuorumPeer {
     this.database = database;
   }
 
-  /** Starts empty if the files cannot be loaded, once all other members have loaded theirs. */
   @Override
-  public synchronized void start() {
-    try {
-      super.start();
-    } catch (RuntimeException e) {
-      // Only loading, which is the first step, fails with this cause.
-      if (!(e.getCause() instanceof IOException)
-          || getVotingView().size() < MIN_REDUNDANT_MEMBER_COUNT) {
-        throw e;
-      }
-      LOG.error(
-          "Cannot load the metadata in {}; it will be copied from the other controllers",
-          storage.getSnapDir(),
-          e.getCause());
-      awaitIntactPeers();
-      storage.quarantineFiles();
-      requireNonNull(database).clear();
-      super.start();
-    }
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    stateFile.updateSynced(synced -> synced.withAcceptedEpoch(epoch));
+    super.setAcceptedEpoch(epoch);
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    stateFile.updateSynced(synced -> synced.withCurrentEpoch(epoch));
+    super.setCurrentEpoch(epoch);
+  }
+
+  boolean isServing() {
+    return getZabState() == ZabState.BROADCAST;
+  }
+
+  /** Returns why this member does not vote. */
+  Optional<String> findRefusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** Returns the database of a server that is serving. */
+  ZKDatabase getDatabase() {
+    return requireNonNull(database);
   }
 
   /** Avoids {@code getLastLoggedZxid}, which would load the database during a synchronization. */
-  MemberHistory readHistory() {
+  MemberHistory readHistory(String requestText) {
     ZKDatabase loaded = database;
     if (!isAlive() || loaded == null || !loaded.isInitialized()) {
       throw new UnavailableException("the metadata server has not loaded its data");
     }
+    Optional<MemberState> shared = HistoryRequest.parseText(requestText).map(guard::recordStamp);
     try {
       return new MemberHistory(
-          getAcceptedEpoch(), getCurrentEpoch(), loaded.getDataTreeLastProcessedZxid());
+          getAcceptedEpoch(),
+          getCurrentEpoch(),
+          loaded.getDataTreeLastProcessedZxid(),
+          shared.map(MemberState::stamps).orElse(null),
+          shared.map(MemberState::current).orElse(null));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /**
+   * Keeps the limit of a synchronization short in an election, which a frozen member must not
+   * stall. It doubles after each that fails, and is long for members that join a working leader.
+   */
   @Override
   public void setZabState(ZabState state) {
-    super.setZabState(state);
+    ZabState previous = getZabState();
     if (state == ZabState.BROADCAST) {
-      hasSynchronized = true;
+      guard.markSynchronized();
+      setInitLimit(MAX_INIT_LIMIT_TICKS);
+    } else if (previous == ZabState.BROADCAST) {
+      setInitLimit(ZooKeeperConfiguration.INIT_LIMIT_TICKS);
+    } else if (previous == ZabState.SYNCHRONIZATION) {
+      setInitLimit(Math.min(2 * getInitLimit(), MAX_INIT_LIMIT_TICKS));
     }
+    super.setZabState(state);
   }
 
   /**
@@ -127,12 +141,12 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Election makeLEStrategy() {
-    if (hasSynchronized && getCurrentVote().getId() != getMyId()) {
+    if (guard.isVerified() && getCurrentVote().getId() != getMyId()) {
       lostLeaderId = getCurrentVote().getId();
       exclusionEndMs = ThreadEventLoop.readMonotonicMs() + LOST_LEADER_EXCLUSION_MS;
     }
     Election election = super.makeLEStrategy();
-    return hasSynchronized
+    return guard.isVerified()
         ? election
         : new Election() {
           @Override
@@ -149,69 +163,28 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /** Returns null after a shutdown, as ZooKeeper's own election does. */
   private @Nullable Vote electVerifiedLeader(Election election) throws InterruptedException {
-    String loggedReason = "";
     while (isRunning()) {
       try {
-        fetchAllHistories();
+        guard.requireVotingRight();
+        refusal = null;
         Vote vote = election.lookForLeader();
-        if (vote != null) {
-          verifyLeader(vote.getId());
+        if (vote != null && !guard.isVerified()) {
+          OptionalLong forgottenEpoch = guard.verifyLeader((int) vote.getId() - 1);
+          if (forgottenEpoch.isPresent()) {
+            setAcceptedEpoch(forgottenEpoch.getAsLong());
+          }
         }
         return vote;
       } catch (UnavailableException | IOException e) {
         setPeerState(ServerState.LOOKING);
-        if (!loggedReason.equals(e.getMessage())) {
-          loggedReason = String.valueOf(e.getMessage());
-          LOG.info("Not voting yet: {}", loggedReason);
+        String reason = guard.describeRequirement() + ": " + e.getMessage();
+        if (!reason.equals(refusal)) {
+          LOG.info("Not voting yet: {}", reason);
         }
+        refusal = reason;
         Thread.sleep(RETRY_DELAY_MS);
       }
     }
     return null;
-  }
-
-  /** Every committed transaction is on a second disk, but it could be any of them. */
-  private void awaitIntactPeers() {
-    while (!getVotingView().keySet().stream()
-        .filter(serverId -> serverId != getMyId())
-        .allMatch(this::hasData)) {
-      if (!isRunning()) {
-        throw new CancellationException("the metadata server has stopped");
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
-    }
-  }
-
-  private boolean hasData(long serverId) {
-    return fetchHistory(serverId)
-        .handle((history, failure) -> failure == null && history.lastZxid() > 0)
-        .join();
-  }
-
-  private void verifyLeader(long leaderId) throws IOException {
-    List<MemberHistory> histories = fetchAllHistories();
-    // Read last, so that a working leader's progress cannot make it appear to be behind.
-    MemberHistory leaderHistory = Futures.awaitResult(fetchHistory(leaderId));
-    for (MemberHistory history : histories) {
-      if (leaderHistory.isBehind(history)) {
-        throw new UnavailableException(
-            "the elected server %d has %s, behind %s".formatted(leaderId, leaderHistory, history));
-      }
-    }
-    // An old disk may have forgotten epochs; a new leader must not use one of them again.
-    long acceptedEpoch =
-        histories.stream().mapToLong(MemberHistory::acceptedEpoch).max().orElseThrow();
-    if (acceptedEpoch > leaderHistory.acceptedEpoch()) {
-      setAcceptedEpoch(acceptedEpoch);
-    }
-  }
-
-  private List<MemberHistory> fetchAllHistories() {
-    return Futures.awaitResult(
-        Futures.collectAll(getVotingView().keySet().stream().map(this::fetchHistory).toList()));
-  }
-
-  private CompletableFuture<MemberHistory> fetchHistory(long serverId) {
-    return historyByIndex.apply((int) serverId - 1);
   }
 }

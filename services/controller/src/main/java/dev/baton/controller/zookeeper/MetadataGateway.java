@@ -1,6 +1,5 @@
 package dev.baton.controller.zookeeper;
 
-import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
@@ -25,15 +24,15 @@ final class MetadataGateway implements Service {
   private record HeldRequest(long deadlineMs, CompletableFuture<RequestHandler> handler) {}
 
   private final ThreadEventLoop loop = new ThreadEventLoop("metadata-gateway");
-  private final Supplier<Optional<Endpoint>> servingEndpoint;
+  private final Supplier<Optional<EmbeddedZooKeeper>> servingZooKeeper;
   private final String secret;
   private final Queue<HeldRequest> heldRequests = new ArrayDeque<>();
   private @Nullable ZooKeeperSession session;
   private @Nullable RequestHandler handler;
 
-  /** {@code servingEndpoint} gives the server's address while it has a quorum. */
-  MetadataGateway(Supplier<Optional<Endpoint>> servingEndpoint, String secret) {
-    this.servingEndpoint = servingEndpoint;
+  /** {@code servingZooKeeper} gives the server while it has a quorum. */
+  MetadataGateway(Supplier<Optional<EmbeddedZooKeeper>> servingZooKeeper, String secret) {
+    this.servingZooKeeper = servingZooKeeper;
     this.secret = secret;
     loop.execute(this::openSession);
   }
@@ -66,12 +65,12 @@ final class MetadataGateway implements Service {
 
   private void openSession() {
     expireRequests(loop.monotonicMs());
-    Optional<Endpoint> server = servingEndpoint.get();
+    Optional<EmbeddedZooKeeper> server = servingZooKeeper.get();
     if (server.isEmpty()) {
       loop.schedule(RETRY_DELAY_MS, this::openSession);
       return;
     }
-    ZooKeeperSession opened = new ZooKeeperSession(server.get(), secret, loop);
+    ZooKeeperSession opened = new ZooKeeperSession(server.get().getEndpoint(), secret, loop);
     session = opened;
     opened
         .whenEnded()

@@ -1,25 +1,25 @@
 package dev.baton.controller.zookeeper;
 
 import dev.baton.common.ClusterCredentials;
-import dev.baton.common.Endpoint;
+import dev.baton.common.CorruptDataException;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Service;
-import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.protocol.MetadataReply;
 import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.node.NodeCondition;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import org.apache.zookeeper.server.PurgeTxnLog;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The ZooKeeper server inside a controller, and the gateway through which nodes use it. */
 public final class MetadataServer implements Service {
@@ -38,48 +38,74 @@ public final class MetadataServer implements Service {
       Path directory,
       ClusterCredentials credentials) {}
 
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
-  private static final long PURGE_INTERVAL_MS = 60_000;
-
-  private final GuardedQuorumPeer peer;
-  private final Path directory;
-  private final MetadataGateway gateway;
-  private final ThreadEventLoop purgeLoop = new ThreadEventLoop("metadata-purge");
-
-  private MetadataServer(GuardedQuorumPeer peer, Settings settings) {
-    this.peer = peer;
-    this.directory = settings.directory();
-    this.gateway = new MetadataGateway(this::findServingEndpoint, settings.credentials().secret());
+  /** Calls {@link #readHistory} of a member, and fails within about a second. */
+  public interface HistoryTransport {
+    CompletableFuture<MemberHistory> fetchHistory(int memberIndex, String request);
   }
 
-  /**
-   * Starts the server in the background.
-   *
-   * @param historyByIndex asks the member at an index for its {@link #readHistory()}
-   */
-  public static MetadataServer start(
-      Settings settings, IntFunction<CompletableFuture<MemberHistory>> historyByIndex)
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+  private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
+
+  private final Settings settings;
+  private final MemberClient members;
+  private final MetadataGateway gateway;
+  private volatile @Nullable EmbeddedZooKeeper zooKeeper;
+  private volatile @Nullable String damage;
+  private volatile boolean isClosed;
+
+  private MetadataServer(Settings settings, HistoryTransport transport) {
+    this.settings = settings;
+    this.members = new MemberClient(settings.members().size(), settings.selfIndex(), transport);
+    this.gateway = new MetadataGateway(this::findServingZooKeeper, settings.credentials().secret());
+  }
+
+  /** Starts the server in the background. */
+  public static MetadataServer start(Settings settings, HistoryTransport transport)
       throws IOException {
     ZooKeeperConfiguration.configureProcess(settings.credentials());
     Files.createDirectories(settings.directory());
-    Files.writeString(
-        settings.directory().resolve("myid"), Integer.toString(settings.selfIndex() + 1));
-    GuardedQuorumPeer peer =
-        new GuardedQuorumPeer(historyByIndex, new DurableSnapshotLog(settings.directory()));
-    Thread.ofPlatform().name("metadata-server").daemon().start(() -> runPeer(peer, settings));
-    MetadataServer server = new MetadataServer(peer, settings);
-    server.purgeLoop.schedule(PURGE_INTERVAL_MS, server::purgeOldFiles);
+    MetadataServer server = new MetadataServer(settings, transport);
+    Thread.ofPlatform().name("metadata-server").daemon().start(server::runServer);
     return server;
   }
 
   /** Returns whether this server is synchronized with a quorum. */
   public boolean isServing() {
-    return peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    return findServingZooKeeper().isPresent();
   }
 
   /** Returns whether this server believes that it leads; after a pause, that may be out of date. */
   public boolean isLeader() {
-    return isServing() && peer.getPeerState() == QuorumPeer.ServerState.LEADING;
+    return findServingZooKeeper().filter(EmbeddedZooKeeper::isLeader).isPresent();
+  }
+
+  /** Returns why this server does not vote. */
+  public Optional<String> findVotingRefusal() {
+    EmbeddedZooKeeper running = zooKeeper;
+    return running != null
+        ? running.peer().findRefusal()
+        : Optional.ofNullable(damage)
+            .map(cause ->
+                "the metadata is damaged, and its repair waits until all other controllers run with theirs: "
+                    + cause);
+  }
+
+  /** Returns the reasons why this server is not ready. */
+  public List<String> listProblems() {
+    return isServing()
+        ? List.of()
+        : List.of(
+            "no metadata quorum" + findVotingRefusal().map(reason -> "; " + reason).orElse(""));
+  }
+
+  /** Returns damage that has not been repaired yet. */
+  public List<NodeCondition> listConditions() {
+    EmbeddedZooKeeper running = zooKeeper;
+    boolean isRepairing = running != null && !running.isVerified();
+    NodeCondition.Kind kind = isRepairing ? NodeCondition.Kind.REPAIR : NodeCondition.Kind.DAMAGE;
+    return (running == null || isRepairing ? Optional.ofNullable(damage) : running.findDamage())
+        .map(cause -> new NodeCondition(kind, cause)).stream().toList();
   }
 
   /** Serves {@link MetadataProtocol#METHOD}. Thread-safe and non-blocking. */
@@ -87,45 +113,68 @@ public final class MetadataServer implements Service {
     return gateway.handleRequest(request);
   }
 
-  public MemberHistory readHistory() {
-    return peer.readHistory();
+  /** Answers a member's {@code request}. Blocks for an fsync. */
+  public MemberHistory readHistory(String request) {
+    EmbeddedZooKeeper running = zooKeeper;
+    if (running == null) {
+      throw new UnavailableException(
+          "controller %d has not loaded its metadata".formatted(settings.selfIndex() + 1));
+    }
+    return running.peer().readHistory(request);
   }
 
   @Override
-  public void close() {
-    purgeLoop.close();
+  public synchronized void close() {
+    isClosed = true;
     gateway.close();
-    peer.shutdown();
+    Optional.ofNullable(zooKeeper).ifPresent(EmbeddedZooKeeper::close);
   }
 
-  private Optional<Endpoint> findServingEndpoint() {
-    return isServing()
-        ? Optional.of(
-            new Endpoint(InetAddress.getLoopbackAddress().getHostAddress(), peer.getClientPort()))
-        : Optional.empty();
+  Optional<EmbeddedZooKeeper> findServingZooKeeper() {
+    return Optional.ofNullable(zooKeeper).filter(running -> running.peer().isServing());
   }
 
-  /** ZooKeeper's own schedule is hourly at best. */
-  private void purgeOldFiles() {
+  private void runServer() {
+    MemberDisk disk = new MemberDisk(settings.directory(), settings.selfIndex());
     try {
-      PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    purgeLoop.schedule(PURGE_INTERVAL_MS, this::purgeOldFiles);
-  }
-
-  private static void runPeer(GuardedQuorumPeer peer, Settings settings) {
-    try {
-      new QuorumPeerMain() {
-        @Override
-        protected QuorumPeer getQuorumPeer() {
-          return peer;
-        }
-      }.runFromConfig(new ZooKeeperConfiguration(settings));
+      try {
+        runZooKeeper(disk, disk.verifyFiles());
+      } catch (CorruptDataException e) {
+        LOG.error(
+            "The metadata is damaged, and will be copied from the other controllers: {}",
+            e.getMessage());
+        damage = e.getMessage();
+        zooKeeper = null;
+        awaitIntactPeers();
+        runZooKeeper(disk, disk.quarantineFiles());
+      }
     } catch (Exception e) {
-      if (peer.isRunning()) {
+      if (!isClosed) {
         FatalErrors.haltProcess(e);
+      }
+    }
+  }
+
+  private void runZooKeeper(MemberDisk disk, MemberState state) throws Exception {
+    EmbeddedZooKeeper created;
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      created = new EmbeddedZooKeeper(settings, disk.openStateFile(state), members);
+      zooKeeper = created;
+    }
+    created.runUntilClosed();
+  }
+
+  /** Every committed transaction is on a second disk, but it could be any of them. */
+  private void awaitIntactPeers() throws InterruptedException {
+    int requiredCount = Math.max(members.memberCount(), MIN_REDUNDANT_MEMBER_COUNT) - 1;
+    while (members.fetchAvailablePeers(null).stream().filter(peer -> peer.lastZxid() > 0).count()
+        < requiredCount) {
+      Thread.sleep(PEER_POLL_INTERVAL);
+      if (isClosed) {
+        throw new CancellationException("the metadata server has stopped");
       }
     }
   }

@@ -19,6 +19,8 @@ final class ZooKeeperConfiguration extends QuorumPeerConfig {
   /** A transaction that creates 1,000 environments rewrites every bucket of their table. */
   static final int MAX_PACKET_BYTES = 64 << 20;
 
+  static final int INIT_LIMIT_TICKS = 10;
+
   ZooKeeperConfiguration(MetadataServer.Settings settings) throws IOException, ConfigException {
     parseProperties(buildProperties(settings));
   }
@@ -38,7 +40,7 @@ final class ZooKeeperConfiguration extends QuorumPeerConfig {
     properties.setProperty("standaloneEnabled", "false");
     properties.setProperty("tickTime", "200");
     properties.setProperty("syncLimit", "4");
-    properties.setProperty("initLimit", "10");
+    properties.setProperty("initLimit", Integer.toString(INIT_LIMIT_TICKS));
     properties.setProperty("connectToLearnerMasterLimit", "5");
     properties.setProperty("maxSessionTimeout", "30000");
     properties.setProperty("sslQuorum", Boolean.toString(usesTls));
@@ -75,6 +77,8 @@ final class ZooKeeperConfiguration extends QuorumPeerConfig {
     System.setProperty("zookeeper.cnxTimeout", "500");
     System.setProperty("zookeeper.fastleader.minNotificationInterval", "50");
     System.setProperty("zookeeper.fastleader.maxNotificationInterval", "400");
+    // A leader synchronizes others from memory only, since it would not notice a gap in its log.
+    System.setProperty("zookeeper.snapshotSizeFactor", "-1");
     System.setProperty("zookeeper.preAllocSize", "8192");
     System.setProperty("zookeeper.snapSizeLimitInKb", "131072");
   }

@@ -77,7 +77,7 @@ final class TestEnsemble implements Service {
   }
 
   void copyDisk(int index, String diskName) throws IOException {
-    Path source = directory.resolve("disk" + index);
+    Path source = getDisk(index);
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, directory.resolve(diskName + index).resolve(source.relativize(file)));
@@ -87,7 +87,7 @@ final class TestEnsemble implements Service {
 
   /** Empties the snapshots, as a power loss does to files that were copied without an fsync. */
   void damageDisk(int index) throws IOException {
-    try (Stream<Path> files = Files.walk(directory.resolve("disk" + index))) {
+    try (Stream<Path> files = Files.walk(getDisk(index))) {
       for (Path file :
           files.filter(path -> path.getFileName().toString().startsWith("snapshot.")).toList()) {
         Files.write(file, new byte[0]);
@@ -111,6 +111,22 @@ final class TestEnsemble implements Service {
         .orElseGet(this::findLeaderIndex);
   }
 
+  MetadataServer getServer(int index) {
+    return servers.get(index);
+  }
+
+  Path getDisk(int index) {
+    return directory.resolve("disk" + index);
+  }
+
+  String waitForVotingRefusal(int index) {
+    Conditions.waitUntil(
+        "server " + index + " refuses to vote",
+        TIMEOUT,
+        () -> getServer(index).findVotingRefusal().isPresent());
+    return getServer(index).findVotingRefusal().orElseThrow();
+  }
+
   boolean isAnyServing() {
     return servers.values().stream().anyMatch(MetadataServer::isServing);
   }
@@ -128,10 +144,11 @@ final class TestEnsemble implements Service {
     threads.close();
   }
 
-  private CompletableFuture<MemberHistory> fetchHistory(int index) {
+  private CompletableFuture<MemberHistory> fetchHistory(int index, String request) {
     MetadataServer server = servers.get(index);
     return server == null
         ? CompletableFuture.failedFuture(new UnavailableException("server " + index + " is down"))
-        : CompletableFuture.supplyAsync(server::readHistory);
+        : CompletableFuture.supplyAsync(
+            () -> server.readHistory(request), Thread::startVirtualThread);
   }
 }
