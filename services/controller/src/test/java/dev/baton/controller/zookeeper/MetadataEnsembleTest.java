@@ -146,7 +146,7 @@ class MetadataEnsembleTest {
 
     ensemble.startServer(1, diskName);
     ensemble.startServer(2, "disk");
-    Thread.sleep(3_000);
+    assertThat(ensemble.waitForVotingRefusal(1)).contains("all other controllers");
     assertThat(ensemble.isAnyServing()).isFalse();
 
     ensemble.startServer(0, "disk");
@@ -168,7 +168,9 @@ class MetadataEnsembleTest {
     for (int index = 0; index < 3; index++) {
       ensemble.startServer(index, "disk");
     }
-    Thread.sleep(3_000);
+    assertThat(ensemble.waitForVotingRefusal(0)).contains("is damaged");
+    assertThat(ensemble.waitForVotingRefusal(1)).contains("is damaged");
+    assertThat(ensemble.waitForVotingRefusal(2)).contains("waits for another");
     assertThat(ensemble.isAnyServing()).isFalse();
 
     ensemble.stopServer(0);
