@@ -1,10 +1,12 @@
 /*
- * Handoff, takeover, abort and rollback of one partition.
+ * Handoff, takeover, evacuation, abort and rollback of one partition.
  *
  * Each step is one atomic action of the log cluster, the metadata store, a writer or the
  * controller. Any step may be delayed for ever, so crashes, pauses, lost messages and stale
  * routes need no steps of their own. A takeover may start at any time, whether or not the
  * writer is alive. Clients may send any batch to any writer, any number of times.
+ * A log cluster that fails and returns is one whose steps are delayed. A writer may evacuate at
+ * any time, whether or not its cluster has failed.
  *
  * Each BROKEN_ macro removes one safeguard; testing/model/check requires a violation for each.
  */
@@ -13,7 +15,10 @@
 #define WRITER_COUNT 3   /* the first writer, and those that arrive by takeover or by a move */
 #endif
 #ifndef HANDOFF_COUNT
-#define HANDOFF_COUNT 2  /* attempts to move to another log cluster */
+#define HANDOFF_COUNT 2  /* attempts to move to another log cluster, evacuations included */
+#endif
+#ifndef EVACUATION_COUNT
+#define EVACUATION_COUNT 1
 #endif
 #ifndef BATCH_COUNT
 #define BATCH_COUNT 2    /* 1 or 2 */
@@ -29,10 +34,12 @@
 typedef Segment {
   bit cluster;
   bit fenced;
+  bit evacuated;
   byte batches[BATCH_COUNT];  /* batch 1 or 2; sets of batches are bit masks */
   byte batch_count;
   byte marker = NONE;         /* the successor that the record after the batches names */
   byte stored_count;          /* records that are durable; the others are in flight */
+  byte reported_count;        /* records that the writer has confirmed, and so reports to readers */
   byte end = NONE;            /* what the route records once it shows the segment sealed */
   byte next = NONE
 };
@@ -40,6 +47,15 @@ Segment segments[SEGMENT_COUNT];
 
 #define sent_count(s) (segments[s].batch_count + (segments[s].marker != NONE))
 #define has_stored_marker(s) (segments[s].stored_count > segments[s].batch_count)
+
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+
+#ifdef BROKEN_TRUST_FENCED_END
+#define open_end(s) (segments[s].fenced -> segments[s].stored_count : segments[s].reported_count)
+#else
+#define open_end(s) segments[s].reported_count
+#endif
+#define known_end(s) (segments[s].end == NONE -> open_end(s) : segments[s].end)
 
 /* ---------- The metadata store ---------- */
 
@@ -68,6 +84,7 @@ bit has_seen_goal;            /* the controller has read a route that meets the 
 byte final_cluster = NONE;    /* where the partition must stay while the switch shows finished */
 byte seen_cluster;
 byte handoff_count;
+byte evacuation_count;
 
 /* ---------- The properties ---------- */
 
@@ -78,7 +95,7 @@ byte delivered[BATCH_COUNT];  /* what the fastest possible reader has read */
 byte delivered_count;
 byte visited = 1;             /* the set of segments that it has entered */
 
-hidden byte cursor, offset, read_count, read_set, read_path, read_batch;
+hidden byte cursor, offset, read_count, read_set, read_path, read_batch, read_end;
 
 /*
  * Reads the whole partition as PartitionReader does, after every step that can change the result.
@@ -89,8 +106,9 @@ inline check_properties() {
   do
   :: read_path = read_path | (1 << cursor);
      offset = 0;
+     read_end = MIN(known_end(cursor), segments[cursor].stored_count);
      do
-     :: offset < segments[cursor].stored_count && offset < segments[cursor].batch_count ->
+     :: offset < read_end && offset < segments[cursor].batch_count ->
         read_batch = segments[cursor].batches[offset];
         assert((read_set & read_batch) == 0);  /* NoDuplicate */
         assert((acked_before[read_batch] & ~read_set) == 0);  /* AckOrder */
@@ -100,36 +118,37 @@ inline check_properties() {
         read_count++; offset++
      :: else -> break
      od;
-     assert(segments[cursor].end == NONE || segments[cursor].end == segments[cursor].stored_count);  /* FinalEnd */
+     assert(segments[cursor].end == NONE || segments[cursor].end == segments[cursor].stored_count ||
+       (segments[cursor].evacuated && segments[cursor].end < segments[cursor].stored_count));  /* FinalEnd */
+     /* The route keeps the successor, or else no takeover could continue. */
+     assert(!has_stored_marker(cursor) || segments[cursor].evacuated ||
+       segments[cursor].marker == (segments[cursor].end == NONE -> route.pending : segments[cursor].next));  /* MarkerObeyed */
      if
-     :: has_stored_marker(cursor) ->
-        /* The route keeps the successor, or else no takeover could continue. */
-        assert(segments[cursor].marker == (segments[cursor].end == NONE -> route.pending : segments[cursor].next));  /* MarkerObeyed */
-        cursor = segments[cursor].marker
-     :: !has_stored_marker(cursor) && segments[cursor].end != NONE -> cursor = segments[cursor].next
+     :: read_end > segments[cursor].batch_count -> cursor = segments[cursor].marker
+     :: read_end <= segments[cursor].batch_count && segments[cursor].end != NONE -> cursor = segments[cursor].next
      :: else -> break
      fi
   od;
   assert((acked & ~read_set) == 0);  /* NoLoss */
   assert(read_count >= delivered_count && (visited & ~read_path) == 0);  /* StablePrefix */
-  assert(final_cluster == NONE || final_cluster == segments[cursor].cluster);  /* NothingMovesWhenFinished */
+  assert(final_cluster == NONE || evacuation_count > 0 || final_cluster == segments[cursor].cluster);  /* NothingMovesWhenFinished */
   delivered_count = read_count;
   visited = read_path
 }
 
-/* ---------- Writers: PartitionWriter, Handoff and Takeover ---------- */
+/* ---------- Writers: PartitionWriter, Handoff, Takeover and Evacuation ---------- */
 
-mtype:phase = { UNBORN, FENCING, FENCING_SUCCESSOR, RECOVERED, RECEIVING, WRITING, SEALING, STOPPED };
+mtype:phase = { UNBORN, FENCING, FENCING_SUCCESSOR, RECOVERED, RECEIVING, WRITING, SEALING, EVACUATING, STOPPED };
 mtype:move = { IDLE, CREATED, PREPARED, MARKED, CONFIRMED };
 
 typedef Writer {
   mtype:phase state = UNBORN;
   byte segment;
-  byte confirmed_count;       /* records of its segment */
   byte accepted;              /* the deduplication state, unconfirmed batches included */
   mtype:move move_state = IDLE;
   byte predecessor;           /* the two segments of the move in progress */
   byte successor;
+  byte destination;           /* the segment of the evacuation in progress */
   byte guard_version;
   Route base;                 /* the route that it read last */
   byte fenced_end;
@@ -173,9 +192,27 @@ Writer writers[WRITER_COUNT];
 #endif
 
 #ifdef BROKEN_EVENTS_BEFORE_MARKER
-#define may_continue (self.confirmed_count == own.batch_count)
+#define may_continue (own.reported_count == own.batch_count)
 #else
-#define may_continue (self.confirmed_count == own.batch_count && has_stored_marker(self.segment))
+#define may_continue (own.reported_count == own.batch_count && has_stored_marker(self.segment))
+#endif
+
+#ifdef BROKEN_CONFIRM_AFTER_STOP
+#define may_confirm (self.state == WRITING || self.state == SEALING || self.state == EVACUATING)
+#else
+#define may_confirm (self.state == WRITING || self.state == SEALING)
+#endif
+
+#ifdef BROKEN_EVACUATE_AFTER_MARKER
+#define may_evacuate (self.state == WRITING || self.state == SEALING || own.marker != NONE)
+#else
+#define may_evacuate (self.state == WRITING || self.state == SEALING)
+#endif
+
+#ifdef BROKEN_UNCONDITIONAL_EVACUATION
+#define may_record_evacuation true
+#else
+#define may_record_evacuation (route.current == self.segment)
 #endif
 
 inline accept_batch(batch) {
@@ -229,10 +266,10 @@ end:
   :: d_step { self.state == WRITING && (self.accepted & 1) == 0 -> accept_batch(1) }
   :: d_step { self.state == WRITING && (self.accepted & 2) == 0 && BATCH_COUNT > 1 && sent != 0 -> accept_batch(2) }
   :: d_step {
-       (self.state == WRITING || self.state == SEALING) &&
-         self.confirmed_count < own.batch_count && self.confirmed_count < confirmable_count ->
-       acked = acked | own.batches[self.confirmed_count];
-       self.confirmed_count++;
+       may_confirm &&
+         own.reported_count < own.batch_count && own.reported_count < confirmable_count ->
+       acked = acked | own.batches[own.reported_count];
+       own.reported_count++;
        check_properties()
      }
 
@@ -254,7 +291,7 @@ end:
   :: d_step {
        self.move_state == CREATED ->
        if
-       :: is_last_segment(self.segment) && route.next_epoch == self.base.next_epoch && guards_hold ->
+       :: is_last_segment(self.predecessor) && route.next_epoch == self.base.next_epoch && guards_hold ->
           route.pending = self.successor;
           route.next_epoch++;
           self.move_state = PREPARED
@@ -269,7 +306,7 @@ end:
        finish_move()
      }
   :: d_step {
-       self.move_state == PREPARED ->
+       self.move_state == PREPARED && self.state == WRITING && self.predecessor == self.segment ->
        own.marker = self.successor;
        self.state = SEALING;
        self.move_state = MARKED
@@ -278,6 +315,7 @@ end:
   /* Step 3: the successor's writer takes batches, and records the end afterwards. */
   :: d_step {
        self.move_state == MARKED && may_continue ->
+       own.reported_count++;
        if
        :: is_remote_move ->
           writers[self.successor].state = WRITING;
@@ -292,7 +330,6 @@ end:
           self.accepted = 0;
 #endif
           self.segment = self.successor;
-          self.confirmed_count = 0;
           self.state = WRITING;
           self.move_state = CONFIRMED
        fi
@@ -305,6 +342,38 @@ end:
        :: else
        fi;
        finish_move();
+       check_properties()
+     }
+
+  /*
+   * Evacuation: fix the end at what is confirmed, and then record it without the old cluster. A
+   * marker in flight no longer counts, and a move that has not sent one may still change the route.
+   */
+  :: d_step {
+       may_evacuate && self.move_state != CONFIRMED && handoff_count < HANDOFF_COUNT &&
+         evacuation_count < EVACUATION_COUNT ->
+       self.destination = WRITER_COUNT + handoff_count;
+       handoff_count++;
+       evacuation_count++;
+       self.state = EVACUATING;
+       self.fenced_end = own.reported_count;
+       if
+       :: self.move_state == MARKED -> finish_move()
+       :: else
+       fi
+     }
+  :: d_step {
+       self.state == EVACUATING && may_record_evacuation ->
+       for (offset : self.fenced_end .. own.batch_count - 1) {
+         self.accepted = self.accepted & ~own.batches[offset]
+       }
+       own.evacuated = true;
+       segments[self.destination].cluster = 1 - own.cluster;
+       seal_in_route(self.segment, self.fenced_end, self.destination);
+       route.next_epoch++;
+       self.segment = self.destination;
+       self.fenced_end = 0; self.destination = 0;
+       self.state = WRITING;
        check_properties()
      }
 

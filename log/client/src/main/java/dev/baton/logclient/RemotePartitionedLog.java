@@ -2,6 +2,8 @@ package dev.baton.logclient;
 
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
@@ -17,7 +19,10 @@ import dev.baton.log.read.ReadScheduler;
 import dev.baton.log.read.ReaderContext;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.RouteStore;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.RetainedRead;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
 import dev.baton.metadata.TableCache;
@@ -27,6 +32,7 @@ import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -38,8 +44,11 @@ import java.util.random.RandomGenerator;
 public final class RemotePartitionedLog implements PartitionedLog, Service {
   private static final long MAX_HELD_BYTES = MemoryPool.HELD_BATCHES.limitBytes();
 
+  private static final long RETAINED_READ_TIMEOUT_MS = 3_000;
+
   private final EventLoop loop;
   private final long senderId;
+  private final FeatureGate features;
   private final TableCache<ClusterSettings> settings;
   private final WriterTransport transport;
   private final WriterDirectory directory;
@@ -54,6 +63,7 @@ public final class RemotePartitionedLog implements PartitionedLog, Service {
       EventLoop loop, RandomGenerator random, ClusterAccess cluster, SegmentStores stores) {
     TableCache<Route> routes = cluster.awaitTable(Tables.ROUTES);
     this.loop = loop;
+    this.features = cluster.watchFeatures();
     this.settings = cluster.awaitTable(Tables.SETTINGS);
     this.senderId = random.nextLong();
     this.transport = new WriterTransport(loop, cluster);
@@ -67,8 +77,9 @@ public final class RemotePartitionedLog implements PartitionedLog, Service {
         new ReaderContext(
             loop,
             stores,
-            new MetadataRouteStore(cluster.metadata(), routes),
+            new MetadataRouteStore(cluster.metadata(), routes, features),
             new TailPoller(loop, transport, directory, readerLookup),
+            this::readRetainedRecords,
             new ReadScheduler(loop));
     this.routeSubscription =
         routes.addListener(key ->
@@ -120,6 +131,19 @@ public final class RemotePartitionedLog implements PartitionedLog, Service {
   @Override
   public void close() {
     routeSubscription.cancel();
+  }
+
+  private CompletableFuture<List<SegmentRecord>> readRetainedRecords(
+      Segment segment, long fromOffset, long endOffset, int maxBytes) {
+    return features.isEnabled(Feature.EVACUATION)
+        ? transport.callNode(
+            segment.writer(),
+            WriterMethods.READ,
+            new RetainedRead(segment.id(), fromOffset, endOffset, maxBytes),
+            RETAINED_READ_TIMEOUT_MS)
+        : CompletableFuture.failedFuture(
+            new UnavailableException(
+                "writers serve no records at feature level " + features.level()));
   }
 
   private void holdBatch(int partition, PartitionForwarder.HeldBatch held) {

@@ -38,7 +38,8 @@ public final class RegisteredSegmentStores implements SegmentStores, Service {
     LogCluster logCluster = logClusters.getValue(name).orElse(null);
     Client client = clients.get(name);
     if (client != null) {
-      if (client.logCluster().equals(logCluster) && !client.store().isCompletedExceptionally()) {
+      if (client.logCluster().hasSameConnection(logCluster)
+          && !client.store().isCompletedExceptionally()) {
         return client.store();
       }
       clients.remove(name);

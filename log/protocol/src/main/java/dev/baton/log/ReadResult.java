@@ -1,6 +1,7 @@
 package dev.baton.log;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next contiguous part of a partition. It may have no batch and only advance the checkpoint or
@@ -10,12 +11,22 @@ import java.util.List;
  * @param checkpoint the end of everything read so far
  * @param freshAsOfMs every batch acked before this time, on this process's monotonic clock, is
  *     below {@code checkpoint}; never decreases
+ * @param gap ends at {@code checkpoint}; a result with a gap has no batch
  */
 public record ReadResult(
     List<LoggedBatch> batches,
     List<EpochBoundary> boundaries,
     Checkpoint checkpoint,
-    long freshAsOfMs) {
+    long freshAsOfMs,
+    @Nullable Gap gap) {
   /** The freshness of a reader that has not yet reached the tail; safe to subtract from a time. */
   public static final long NEVER_FRESH = Long.MIN_VALUE / 2;
+
+  public ReadResult(
+      List<LoggedBatch> batches,
+      List<EpochBoundary> boundaries,
+      Checkpoint checkpoint,
+      long freshAsOfMs) {
+    this(batches, boundaries, checkpoint, freshAsOfMs, null);
+  }
 }

@@ -78,7 +78,13 @@ public final class ControlService {
 
     SwitchStore switches = new SwitchStore(metadata, clusterSettings, loop);
     new SwitchDriver(
-            loop, switches, cachedHistory, snapshots, HandoffSender.overRpc(access.rpc()), isLeader)
+            loop,
+            switches,
+            cachedHistory,
+            snapshots,
+            HandoffSender.overRpc(access.rpc()),
+            access.watchFeatures(),
+            isLeader)
         .start();
     PlacementManager placement =
         new PlacementManager(metadata, snapshots, loop::monotonicMs, settings.initialNodes());

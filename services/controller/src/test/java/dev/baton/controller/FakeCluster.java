@@ -1,6 +1,7 @@
 package dev.baton.controller;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.MetadataReads;
@@ -37,6 +38,9 @@ import java.util.stream.IntStream;
 
 /** Metadata, log clusters and node reports that a test edits directly. */
 public final class FakeCluster {
+  private static final HealthCheck UNREACHABLE =
+      new HealthCheck("reachability", HealthCheck.Outcome.FAILED, "no answer", "Start it.");
+
   public final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
   public final ClusterSettings settings;
   public final Map<String, NodeObservation> nodes = new TreeMap<>();
@@ -73,7 +77,10 @@ public final class FakeCluster {
   }
 
   public SegmentStores getStores() {
-    return name -> CompletableFuture.completedFuture(stores.get(name));
+    return name ->
+        health.getOrDefault(name, List.of()).contains(UNREACHABLE)
+            ? CompletableFuture.failedFuture(new UnavailableException(name + " is down"))
+            : CompletableFuture.completedFuture(stores.get(name));
   }
 
   public <T> void putEntry(Table<T> table, Object key, T value) {
@@ -169,6 +176,22 @@ public final class FakeCluster {
   public void movePartition(int partition, String logCluster) {
     prepareHandoff(partition, logCluster);
     completeHandoff(partition);
+  }
+
+  public void evacuatePartition(int partition, String logCluster) {
+    Route route = getEntry(Tables.ROUTES, partition);
+    Checkpoint end = createCheckpoint(route.currentSegment().id().epoch(), 100);
+    putEntry(
+        Tables.ROUTES,
+        partition,
+        route.withSuccessor(
+            new SegmentState.Evacuated(end, "no quorum"),
+            createSegment(partition, route.nextEpoch(), logCluster, false)));
+  }
+
+  /** Makes {@code name} fail its health check and every call, until {@link #health} is cleared. */
+  public void failLogCluster(String name) {
+    health.put(name, List.of(UNREACHABLE));
   }
 
   public ClusterSnapshot takeSnapshot() {

@@ -34,6 +34,8 @@ final class AcquisitionPolicy {
     TAKE_OVER,
     /** Ask the live writer for a planned handoff. */
     RECEIVE,
+    /** Leave a failed log cluster. Only the {@link EvacuationPolicy} chooses it. */
+    EVACUATE,
     /** Find out whether the log still grows. */
     PROBE_LOG
   }

@@ -34,7 +34,9 @@ import org.slf4j.event.Level;
  *   <li>standby to acquiring, when the {@link AcquisitionPolicy} says so;
  *   <li>acquiring to writing, or back to standby after a failed attempt;
  *   <li>writing to standby, after a handoff to another node, a failed append or news of a later
- *       epoch.
+ *       epoch;
+ *   <li>any phase to writing, after an evacuation. A takeover that is still in progress can then
+ *       only fail.
  * </ul>
  */
 final class PartitionAgent {
@@ -56,11 +58,19 @@ final class PartitionAgent {
   private final int partition;
   private final AcquisitionPolicy policy;
   private final LogGrowthProbe probe;
+  private final PartitionEvacuator evacuator;
   private PartitionState state;
   private Phase phase = new Standby();
+
+  /**
+   * Rises when an attempt or a writer starts, so that an attempt can tell that it was superseded.
+   */
+  private long phaseNumber;
+
   private CompletableFuture<StateDelta> sealReply = new CompletableFuture<>();
   private long answeredHeartbeatSentMs = Long.MIN_VALUE;
   private long droppedIdCount;
+  private int knownEpoch;
   private int failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
@@ -69,7 +79,14 @@ final class PartitionAgent {
     this.partition = partition;
     this.policy = new AcquisitionPolicy(host.nodeName(), host::getZone);
     this.probe = new LogGrowthProbe(host.writers(), partition, policy::recordLogGrowth);
+    this.evacuator =
+        new PartitionEvacuator(
+            host, partition, segment -> startWriter(AcquisitionPolicy.Action.EVACUATE, segment));
     this.state = createEmptyState();
+  }
+
+  PartitionEvacuator evacuator() {
+    return evacuator;
   }
 
   int partition() {
@@ -99,7 +116,7 @@ final class PartitionAgent {
   }
 
   boolean isStandby() {
-    return phase instanceof Standby;
+    return phase instanceof Standby && !evacuator.isInProgress();
   }
 
   boolean isSecondStandby() {
@@ -138,7 +155,7 @@ final class PartitionAgent {
   void advanceTime(long runningMs) {
     policy.setCandidates(
         host.placements().getValue(partition).map(Placement::writers).orElse(List.of()));
-    policy.setWriter(getOwnership().writer());
+    followOwnership();
     policy.advanceTime(runningMs);
     if (phase instanceof Writing writing
         && getOwnership().epoch() > writing.writer().segment().id().epoch()) {
@@ -178,7 +195,7 @@ final class PartitionAgent {
   void applyHeartbeat(HeartbeatRequest request, HeartbeatReply reply, long sentMs) {
     answeredHeartbeatSentMs = sentMs;
     host.directory().offerOwnership(partition, reply.ownership());
-    policy.setWriter(getOwnership().writer());
+    followOwnership();
     StateDelta delta = reply.delta();
     if (delta != null && reply.ownership().writer().equals(getOwnership().writer())) {
       boolean isApplicable = isStandby() && request.fromIndex() <= state.window().endIndex();
@@ -200,17 +217,23 @@ final class PartitionAgent {
     WriterContext context = host.writers();
     AcquisitionPolicy.Action action = policy.chooseAction();
     switch (action) {
-      case NONE -> failureCount = 0;
+      case NONE, EVACUATE -> failureCount = 0;
       case PROBE_LOG -> probe.maybeSampleEnd();
       case CREATE ->
           awaitAttempt(
               action,
               Takeover.createPartition(
                   context, partition, state, host.settings().initialLogCluster()));
-      case TAKE_OVER ->
-          awaitAttempt(
-              action,
-              Takeover.takeOverPartition(context, partition, state, this::isTakeoverNeeded));
+      case TAKE_OVER -> {
+        long attemptNumber = phaseNumber + 1;
+        awaitAttempt(
+            action,
+            Takeover.takeOverPartition(
+                context,
+                partition,
+                state,
+                current -> phaseNumber == attemptNumber && isTakeoverNeeded(current)));
+      }
       case RECEIVE -> {
         if (receiveCount < policy.getMaxReceiveCount()) {
           awaitAttempt(
@@ -220,11 +243,22 @@ final class PartitionAgent {
     }
   }
 
+  /** A new epoch shows that its writer made progress, also if that is the same node. */
+  private void followOwnership() {
+    Ownership ownership = getOwnership();
+    policy.setWriter(ownership.writer());
+    if (ownership.epoch() > knownEpoch) {
+      knownEpoch = ownership.epoch();
+      policy.recordLogGrowth();
+    }
+    evacuator.releaseWriterBelow(knownEpoch);
+  }
+
   private boolean isTakeoverNeeded(Segment current) {
     host.directory().offerSegment(current);
-    policy.setWriter(getOwnership().writer());
+    followOwnership();
     policy.recordRouteRead();
-    return policy.chooseAction() == AcquisitionPolicy.Action.TAKE_OVER;
+    return !evacuator.isInProgress() && policy.chooseAction() == AcquisitionPolicy.Action.TAKE_OVER;
   }
 
   private CompletableFuture<StateDelta> requestSeal(Segment successor) {
@@ -242,11 +276,16 @@ final class PartitionAgent {
   private void awaitAttempt(
       AcquisitionPolicy.Action action, CompletableFuture<OpenSegment> attempt) {
     phase = new Acquiring(action);
+    long attemptNumber = ++phaseNumber;
     host.loop()
         .onCompletion(
             attempt,
             segment -> startWriter(action, segment),
-            failure -> abandonAttempt(action, failure));
+            failure -> {
+              if (phaseNumber == attemptNumber) {
+                abandonAttempt(action, failure);
+              }
+            });
   }
 
   private void startWriter(AcquisitionPolicy.Action action, OpenSegment segment) {
@@ -263,6 +302,8 @@ final class PartitionAgent {
         new PartitionWriter(host.writers(), state, segment, this::handleWriterStop);
     Handoff handoff = new Handoff(host.writers(), writer);
     phase = new Writing(writer, handoff, state, new SenderTable());
+    phaseNumber++;
+    evacuator.setWriter(writer);
     failureCount = 0;
     host.directory().offerSegment(segment.segment());
     if (action == AcquisitionPolicy.Action.RECEIVE) {

@@ -28,18 +28,21 @@ public final class PartitionSupervisor {
 
   private static final long STOP_PROGRESS_TIMEOUT_MS = 4_000;
 
-  private record Status(List<PartitionStatus> writing, List<String> problems, long idCount) {}
+  private record Status(
+      List<PartitionStatus> writing, List<String> problems, long idCount, long retainedBytes) {}
 
   private final SupervisorContext host;
   private final List<PartitionAgent> agents;
   private final WriterEndpoints endpoints;
   private final WindowBudget budget;
+  private final EvacuationPolicy evacuations;
+  private final RetentionManager retention;
   private final DetectorClock clock;
   private final BatchedPoll<HeartbeatRequest, HeartbeatReply> heartbeats;
   private final BatchedPoll<TailRequest, TailReply> standbyLookups;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile Status status =
-      new Status(List.of(), List.of("the writers have not started"), 0);
+      new Status(List.of(), List.of("the writers have not started"), 0, 0);
   private long tickCount;
 
   private boolean isStopping;
@@ -52,7 +55,9 @@ public final class PartitionSupervisor {
         IntStream.range(0, host.settings().totalPartitionCount())
             .mapToObj(partition -> new PartitionAgent(host, partition))
             .toList();
-    this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
+    this.evacuations = new EvacuationPolicy(host);
+    this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
+    this.endpoints = new WriterEndpoints(host, agents, evacuations, () -> isStopping);
     this.heartbeats =
         new BatchedPoll<>(
             host.loop(),
@@ -77,6 +82,9 @@ public final class PartitionSupervisor {
     Gauge.builder("baton.writer.deduplication.ids", () -> status.idCount())
         .description("Batch IDs held as a writer or a standby")
         .register(host.meters());
+    Gauge.builder("baton.writer.retained.bytes", () -> status.retainedBytes())
+        .description("Confirmed records kept in memory until every consumer has committed them")
+        .register(host.meters());
     host.loop()
         .execute(() -> {
           endpoints.serveMethods(node);
@@ -97,6 +105,8 @@ public final class PartitionSupervisor {
     long nowMs = host.loop().monotonicMs();
     long runningMs = clock.recordTick(nowMs);
     agents.forEach(agent -> agent.advanceTime(agent.isInGracePeriod(clock) ? 0 : runningMs));
+    evacuations.startEvacuations(agents, runningMs);
+    retention.runDueSteps();
     if (isStopping) {
       maybeFinishStop(nowMs);
     } else {
@@ -117,7 +127,7 @@ public final class PartitionSupervisor {
   private void acquirePartitions() {
     long receiveCount = agents.stream().filter(PartitionAgent::isReceiving).count();
     for (PartitionAgent agent : agents) {
-      if (agent.isStandby()) {
+      if (agent.isStandby() && !evacuations.isTakeoverFutile(agent.partition())) {
         agent.maybeAcquirePartition(receiveCount);
         receiveCount += agent.isReceiving() ? 1 : 0;
       }
@@ -172,7 +182,8 @@ public final class PartitionSupervisor {
             unroutedCount == 0
                 ? List.of()
                 : List.of(unroutedCount + " partitions have no route yet"),
-            idCount);
+            idCount,
+            host.writers().retainedRecords().heapBytes());
   }
 
   private void maybeFinishStop(long nowMs) {

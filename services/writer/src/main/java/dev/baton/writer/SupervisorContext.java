@@ -1,16 +1,19 @@
 package dev.baton.writer;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.log.route.Guard;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.log.write.AppendPacer;
+import dev.baton.log.write.RetainedRecords;
 import dev.baton.log.write.WriterContext;
 import dev.baton.log.write.WriterLimits;
 import dev.baton.logclient.RemotePartitionedLog;
 import dev.baton.logclient.WriterDirectory;
 import dev.baton.logclient.protocol.WriterTransport;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.LogCluster;
@@ -29,6 +32,9 @@ public record SupervisorContext(
     WriterDirectory directory,
     TableCache<Placement> placements,
     TableCache<NodeInfo> nodes,
+    TableCache<LogCluster> logClusters,
+    MetadataStore metadata,
+    FeatureGate features,
     ClusterSettings settings,
     MeterRegistry meters) {
   /** Blocks until a controller has created the cluster. */
@@ -46,6 +52,7 @@ public record SupervisorContext(
             node.self().name(),
             loop,
             new AppendPacer(loop),
+            new RetainedRecords(limits.maxRetainedBytesPerNode()),
             random,
             stores,
             log.routes(),
@@ -55,6 +62,9 @@ public record SupervisorContext(
         log.directory(),
         cluster.awaitTable(Tables.PLACEMENTS),
         cluster.awaitTable(Tables.NODES),
+        logClusters,
+        cluster.metadata(),
+        cluster.watchFeatures(),
         cluster.awaitSettings(),
         cluster.meters());
   }

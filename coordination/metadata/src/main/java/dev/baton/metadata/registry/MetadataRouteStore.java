@@ -1,5 +1,7 @@
 package dev.baton.metadata.registry;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Versioned;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.Route;
@@ -17,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 public final class MetadataRouteStore implements RouteStore {
   private final MetadataStore metadata;
   private final TableCache<Route> cache;
+  private final FeatureGate features;
 
-  public MetadataRouteStore(MetadataStore metadata, TableCache<Route> cache) {
+  public MetadataRouteStore(MetadataStore metadata, TableCache<Route> cache, FeatureGate features) {
     this.metadata = metadata;
     this.cache = cache;
+    this.features = features;
   }
 
   @Override
@@ -37,7 +41,11 @@ public final class MetadataRouteStore implements RouteStore {
   public CompletableFuture<Long> compareAndSet(
       Route route, long expectedVersion, List<Guard> guards) {
     List<Change> changes = new ArrayList<>();
-    changes.add(Tables.ROUTES.put(route.partition(), route, expectedVersion));
+    Route stored =
+        features.isEnabled(Feature.EVACUATION)
+            ? route
+            : new Route(route.partition(), route.nextEpoch(), route.segments());
+    changes.add(Tables.ROUTES.put(route.partition(), stored, expectedVersion));
     for (Guard guard : guards) {
       changes.add(new Table<>(guard.table(), Object.class, 0).check(guard.key(), guard.version()));
     }

@@ -1,10 +1,12 @@
 package dev.baton.bookkeeper.client;
 
+import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
@@ -116,6 +118,18 @@ public final class LedgerStore implements SegmentStore {
     return ledgers
         .listLedgers()
         .thenApply(records -> records.stream().map(LedgerRecord::segment).toList());
+  }
+
+  @Override
+  public CompletableFuture<Availability> probeServers(long timeoutMs) {
+    return Availability.fromProbes(
+        connections.listServers().stream()
+            .map(server ->
+                new Availability.ServerProbe(
+                    server.zone(),
+                    connections.readStatus(server.name()).thenApply(BookieStatus::writable)))
+            .toList(),
+        timeoutMs);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.baton.logclient.protocol;
 
 import dev.baton.log.format.BinaryFields;
 import dev.baton.log.format.BinaryValue;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.state.StateDelta;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcMethod;
@@ -48,6 +49,18 @@ public final class WriterMethods {
   public static final RpcMethod<SealRequest, StateDelta> SEAL =
       new RpcMethod<>(
           "writer.seal", Codec.ofJson(SealRequest.class), createCodec(StateDelta::readFrom));
+
+  /** Replies with at least one record, or fails as unavailable. */
+  public static final RpcMethod<RetainedRead, List<SegmentRecord>> READ =
+      new RpcMethod<>(
+          "writer.read",
+          Codec.ofJson(RetainedRead.class),
+          new Codec<>(
+              records ->
+                  encodeMessage(
+                      BinaryFields.measureRecords(records),
+                      buffer -> BinaryFields.writeRecords(buffer, records)),
+              bytes -> BinaryFields.readRecords(ByteBuffer.wrap(bytes))));
 
   private WriterMethods() {}
 

@@ -2,6 +2,7 @@ package dev.baton.kafka.client;
 
 import dev.baton.common.Cancellable;
 import dev.baton.kafka.metadata.SegmentTable;
+import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 public final class KafkaStore implements SegmentStore {
   private final LogTopic topic;
   private final SegmentTable table;
+  private final BrokerProbe brokerProbe = new BrokerProbe();
   private final Cancellable subscription;
   private volatile KafkaClients clients;
   private boolean isClosed;
@@ -54,6 +56,7 @@ public final class KafkaStore implements SegmentStore {
 
   @Override
   public CompletableFuture<SegmentAppender> createSegment(SegmentId id) {
+    brokerProbe.loadBrokersOnce(clients.admin());
     return openSegment(id).create();
   }
 
@@ -82,6 +85,11 @@ public final class KafkaStore implements SegmentStore {
   @Override
   public CompletableFuture<List<SegmentId>> listSegments() {
     return table.listSegments();
+  }
+
+  @Override
+  public CompletableFuture<Availability> probeServers(long timeoutMs) {
+    return brokerProbe.probeBrokers(clients.admin(), timeoutMs);
   }
 
   @Override

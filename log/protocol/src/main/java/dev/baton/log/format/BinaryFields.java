@@ -6,6 +6,7 @@ import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,22 @@ public final class BinaryFields {
 
   public static Batch readBatch(ByteBuffer buffer) {
     return new Batch(readBatchId(buffer), buffer.getInt(), buffer.getInt(), readBytes(buffer));
+  }
+
+  public static int measureRecords(List<SegmentRecord> records) {
+    return Integer.BYTES
+        + records.stream()
+            .mapToInt(record -> Long.BYTES + Integer.BYTES + record.bytes().length)
+            .sum();
+  }
+
+  public static void writeRecords(ByteBuffer buffer, List<SegmentRecord> records) {
+    buffer.putInt(records.size());
+    records.forEach(record -> writeBytes(buffer.putLong(record.offset()), record.bytes()));
+  }
+
+  public static List<SegmentRecord> readRecords(ByteBuffer buffer) {
+    return readList(buffer, source -> new SegmentRecord(source.getLong(), readBytes(source)));
   }
 
   public static int measureString(String text) {

@@ -3,6 +3,7 @@ package dev.baton.log.format;
 import dev.baton.log.Batch;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
 import java.util.List;
 
 /** A record of a segment. */
@@ -52,4 +53,7 @@ public sealed interface LogRecord {
       return IdRun.fromBatches(List.of(), stamp);
     }
   }
+
+  /** Consecutive encoded records of another segment, with their offsets there. */
+  record Copy(List<SegmentRecord> records) implements LogRecord {}
 }

@@ -15,6 +15,7 @@ public final class RecordCodec {
   private static final byte GROUP = 2;
   private static final byte FRAGMENT = 3;
   private static final byte MARKER = 4;
+  private static final byte COPY = 5;
   private static final int ENVELOPE_BYTES = 2 + Integer.BYTES;
 
   private RecordCodec() {}
@@ -27,6 +28,7 @@ public final class RecordCodec {
           case LogRecord.Group group -> encodeGroup(group);
           case LogRecord.Fragment fragment -> encodeFragment(fragment);
           case LogRecord.Marker marker -> encodeMarker(marker);
+          case LogRecord.Copy copy -> encodeCopy(copy);
         };
     return buffer.putInt(computeCrc(buffer)).array();
   }
@@ -68,6 +70,7 @@ public final class RecordCodec {
                   BinaryFields.readSegmentId(buffer),
                   BinaryFields.readString(buffer),
                   BinaryFields.readString(buffer)));
+      case COPY -> new LogRecord.Copy(BinaryFields.readRecords(buffer));
       default -> throw describeCorruption(segment, record, "has unknown kind " + kind);
     };
   }
@@ -113,6 +116,12 @@ public final class RecordCodec {
     BinaryFields.writeSegmentId(buffer, successor.id());
     BinaryFields.writeString(buffer, successor.logCluster());
     BinaryFields.writeString(buffer, successor.writer());
+    return buffer;
+  }
+
+  private static ByteBuffer encodeCopy(LogRecord.Copy copy) {
+    ByteBuffer buffer = allocateRecord(COPY, BinaryFields.measureRecords(copy.records()));
+    BinaryFields.writeRecords(buffer, copy.records());
     return buffer;
   }
 

@@ -8,6 +8,7 @@
  * group     = stamp list(batch) list(idRun)          kind 2; a heartbeat if both lists are empty
  * fragment  = stamp batch payloadOffset:32 payloadLength:32     kind 3
  * marker    = stamp segmentId logCluster writer      kind 4; describes the successor
+ * copy      = list(offset:64 length:32 record)       kind 5; only in the copy of a segment
  *
  * segmentId = partition:32 epoch:32 nonce:64
  * stamp     = sequence:64 checksum:64 batchCount:64 logTimeMs:64 wallClockMs:64 recoveryStart

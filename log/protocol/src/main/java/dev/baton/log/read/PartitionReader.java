@@ -9,14 +9,14 @@ import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.PartitionCursor;
-import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.Tail;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
-import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import java.util.concurrent.CancellationException;
@@ -28,14 +28,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a partition through markers and recorded ends. It reads only below an end that is known to
- * be confirmed: from the writer, from the route or, while the writer is silent, from the log
- * cluster. Only the first of these proves freshness. State is confined to the context's loop.
+ * be confirmed: from the writer or from the route. An end from the log cluster may lie beyond the
+ * one that an evacuation records. State is confined to the context's loop.
  */
 public final class PartitionReader implements PartitionCursor {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
   private static final long RETRY_DELAY_MS = 250;
   private static final long IDLE_RESULT_MS = 1_250;
-  private static final long WRITER_TIMEOUT_MS = 1_000;
+
   private static final long CATCH_UP_STALENESS_MS = 15_000;
   private static final int FAILURES_BEFORE_WARNING = 3;
   private static final int FAILURES_PER_WARNING = 200;
@@ -47,6 +47,7 @@ public final class PartitionReader implements PartitionCursor {
   private final VerifiedPrefix prefix;
   private final TailTracker tails;
   private final SegmentChain chain;
+  private final RecordFetcher fetcher;
   private final DeadlineTimer timer;
   private Cancellable subscription = () -> {};
   private @Nullable CompletableFuture<ReadResult> pendingRead;
@@ -57,7 +58,6 @@ public final class PartitionReader implements PartitionCursor {
   private long failureCount;
   private long idleResultMs;
   private long nextCallMs;
-  private long nextEndQueryMs;
 
   /**
    * Opens a reader. One that {@code hasPriority} is scheduled as if at the tail, however far behind
@@ -72,10 +72,15 @@ public final class PartitionReader implements PartitionCursor {
     this.prefix = new VerifiedPrefix(partition, from);
     this.tails = new TailTracker(from.position());
     this.chain = new SegmentChain(context, partition);
+    this.fetcher =
+        new RecordFetcher(
+            context,
+            chain,
+            hasPriority ? SegmentStore.MAX_RECORD_BYTES : ReadScheduler.MAX_READ_BYTES);
     this.timer = new DeadlineTimer(loop, () -> runStep(() -> {}));
     this.deliveredCheckpoint = from;
     this.nextCallMs = loop.monotonicMs();
-    this.nextEndQueryMs = nextCallMs + WRITER_TIMEOUT_MS;
+
     loop.execute(() ->
         subscription =
             context.tails().subscribe(partition, tail -> runStep(() -> acceptTail(tail))));
@@ -103,7 +108,7 @@ public final class PartitionReader implements PartitionCursor {
 
   private void acceptTail(Tail tail) {
     tails.addTail(tail, loop.monotonicMs());
-    nextEndQueryMs = loop.monotonicMs() + WRITER_TIMEOUT_MS;
+
     if (tails.isLogShorterThanStart()) {
       throw prefix.createMismatchException(
           "this is a different or shortened log; it ends at " + tail.confirmed().position());
@@ -128,8 +133,11 @@ public final class PartitionReader implements PartitionCursor {
   }
 
   private void serveRead(CompletableFuture<ReadResult> read) {
+    chain.refreshFromCache();
     if (!isCallInFlight) {
       advanceWithoutReading();
+    } else if (hasEpochEnded()) {
+      fetcher.hedgeIfSlow();
     }
     long nowMs = loop.monotonicMs();
     long freshAsOfMs = tails.updateFreshness(prefix.checkpoint().position());
@@ -148,8 +156,30 @@ public final class PartitionReader implements PartitionCursor {
     }
   }
 
+  private boolean hasEpochEnded() {
+    return isWriterInLaterEpoch()
+        || chain.findSegment(prefix.epoch()).map(Segment::end).isPresent();
+  }
+
+  private boolean isWriterInLaterEpoch() {
+    return tails.getConfirmed().filter(end -> end.position().epoch() > prefix.epoch()).isPresent();
+  }
+
+  /** Skips what no copy has of an abandoned segment, once all earlier batches are delivered. */
+  private void skipLostRecords(Segment segment) {
+    if (segment.state() instanceof SegmentState.Abandoned abandoned
+        && prefix.checkpoint().equals(deliveredCheckpoint)) {
+      SegmentCopy copy = segment.copy();
+      if (copy == null) {
+        prefix.skipTo(abandoned.end());
+      } else if (!copy.containsOffset(prefix.nextOffset())) {
+        prefix.skipTo(copy.start());
+      }
+    }
+  }
+
   private void advanceWithoutReading() {
-    chain.refreshFromCache();
+    chain.findSegment(prefix.epoch()).ifPresent(this::skipLostRecords);
     chain
         .findSegment(prefix.epoch())
         .map(Segment::end)
@@ -177,29 +207,14 @@ public final class PartitionReader implements PartitionCursor {
             : segment.end().position().offset();
     if (prefix.nextOffset() < endOffset) {
       readRecords(segment, endOffset, isCatchingUp);
-    } else if (tails
-        .getConfirmed()
-        .filter(end -> end.position().epoch() > prefix.epoch())
-        .isPresent()) {
+    } else if (isWriterInLaterEpoch()) {
       readRoute();
-    } else if (loop.monotonicMs() >= nextEndQueryMs) {
-      readConfirmedEnd(segment, endOffset);
     }
   }
 
   private void readRecords(Segment segment, long endOffset, boolean isCatchingUp) {
-    long fromOffset = prefix.nextOffset();
-    int maxBytes = hasPriority ? SegmentStore.MAX_RECORD_BYTES : ReadScheduler.MAX_READ_BYTES;
-    CompletableFuture<SegmentReader> connection = chain.connectTo(segment);
     awaitCall(
-        context
-            .scheduler()
-            .scheduleRead(
-                segment.logCluster(),
-                isCatchingUp,
-                () ->
-                    connection.thenCompose(
-                        reader -> reader.readRecords(fromOffset, endOffset, maxBytes))),
+        fetcher.fetchRecords(segment, prefix.nextOffset(), endOffset, isCatchingUp),
         records -> records.forEach(record -> applyRecord(segment.id(), record)));
   }
 
@@ -209,13 +224,6 @@ public final class PartitionReader implements PartitionCursor {
     if (record instanceof LogRecord.Marker marker) {
       chain.followMarker(marker.successor());
     }
-  }
-
-  private void readConfirmedEnd(Segment segment, long knownEnd) {
-    nextEndQueryMs = loop.monotonicMs() + WRITER_TIMEOUT_MS;
-    awaitCall(
-        chain.connectTo(segment).thenCompose(reader -> reader.readConfirmedEnd(knownEnd)),
-        endOffset -> tails.setStoredEnd(new Position(segment.id().epoch(), endOffset)));
   }
 
   /**

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 /**
  * Bounds the reads that a process has in flight. A read at the tail waits only for other reads at
  * the tail. Reads that catch up have a small share of their own, and use whatever the tail leaves;
- * a fixed rate limit below the arrival rate would leave a reader behind for good. Each log cluster
- * is counted apart, so that a dead one delays no other. Confined to its loop.
+ * a fixed rate limit below the arrival rate would leave a reader behind for good. Each source of
+ * records is counted apart, so that a dead one delays no other. Confined to its loop.
  */
 public final class ReadScheduler {
   /** The size limit of a read without priority, unless its first record is larger. */
@@ -22,17 +22,17 @@ public final class ReadScheduler {
   static final int RESERVED_CATCH_UP_READ_COUNT = 8;
 
   private final EventLoop loop;
-  private final Map<String, ClusterQueues> queuesByCluster = new HashMap<>();
+  private final Map<String, SourceQueues> queuesBySource = new HashMap<>();
 
   public ReadScheduler(EventLoop loop) {
     this.loop = loop;
   }
 
   <T> CompletableFuture<T> scheduleRead(
-      String logCluster, boolean isCatchingUp, Supplier<CompletableFuture<T>> read) {
-    ClusterQueues queues =
-        queuesByCluster.computeIfAbsent(
-            logCluster, _ -> new ClusterQueues(new ReadQueue(), new ReadQueue()));
+      String sourceName, boolean isCatchingUp, Supplier<CompletableFuture<T>> read) {
+    SourceQueues queues =
+        queuesBySource.computeIfAbsent(
+            sourceName, _ -> new SourceQueues(new ReadQueue(), new ReadQueue()));
     ReadQueue queue = isCatchingUp ? queues.catchUp() : queues.tail();
     CompletableFuture<Void> permit = new CompletableFuture<>();
     CompletableFuture<T> result = permit.thenCompose(_ -> read.get());
@@ -42,7 +42,7 @@ public final class ReadScheduler {
     return result;
   }
 
-  private record ClusterQueues(ReadQueue tail, ReadQueue catchUp) {
+  private record SourceQueues(ReadQueue tail, ReadQueue catchUp) {
     void finishRead(ReadQueue queue) {
       queue.inFlightCount--;
       startReads();

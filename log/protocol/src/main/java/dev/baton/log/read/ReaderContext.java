@@ -10,4 +10,5 @@ public record ReaderContext(
     SegmentStores stores,
     RouteStore routes,
     TailSource tails,
+    RetainedRecordSource retainedRecords,
     ReadScheduler scheduler) {}

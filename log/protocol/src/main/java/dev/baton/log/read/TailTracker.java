@@ -21,7 +21,7 @@ final class TailTracker {
   private final Deque<Tail> unreached = new ArrayDeque<>();
   private @Nullable Tail latest;
   private long firstReportMs;
-  private Position storedEnd = Checkpoint.START.position();
+
   private long freshAsOfMs = ReadResult.NEVER_FRESH;
 
   TailTracker(Position start) {
@@ -54,9 +54,7 @@ final class TailTracker {
    */
   long getEndOffset(int epoch) {
     List<Position> ends =
-        latest == null
-            ? List.of(storedEnd)
-            : List.of(storedEnd, latest.previousEnd(), latest.confirmed().position());
+        latest == null ? List.of() : List.of(latest.previousEnd(), latest.confirmed().position());
     long endOffset = 0;
     for (Position end : ends) {
       if (end.epoch() == epoch) {
@@ -64,11 +62,6 @@ final class TailTracker {
       }
     }
     return endOffset;
-  }
-
-  /** Records a confirmed end that the log cluster reported, which proves no freshness. */
-  void setStoredEnd(Position end) {
-    storedEnd = end;
   }
 
   /** Returns whether the writer keeps appending below the position at which the reader started. */

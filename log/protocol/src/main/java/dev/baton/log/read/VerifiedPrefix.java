@@ -3,6 +3,7 @@ package dev.baton.log.read;
 import dev.baton.log.Batch;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
+import dev.baton.log.Gap;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
@@ -30,6 +31,7 @@ final class VerifiedPrefix {
   private long nextOffset;
 
   private @Nullable ByteBuffer unfinishedPayload;
+  private @Nullable Gap gap;
 
   VerifiedPrefix(int partition, Checkpoint from) {
     this.partition = partition;
@@ -51,7 +53,8 @@ final class VerifiedPrefix {
   /** Returns what was read since the previous call. */
   ReadResult takeResult(long freshAsOfMs) {
     ReadResult result =
-        new ReadResult(List.copyOf(batches), List.copyOf(boundaries), checkpoint, freshAsOfMs);
+        new ReadResult(List.copyOf(batches), List.copyOf(boundaries), checkpoint, freshAsOfMs, gap);
+    gap = null;
     batches.clear();
     boundaries.clear();
     return result;
@@ -68,6 +71,8 @@ final class VerifiedPrefix {
       }
       case LogRecord.Group group -> applyBatches(offset, group.batches(), group.stamp());
       case LogRecord.Fragment fragment -> applyFragment(offset, fragment);
+      case LogRecord.Copy _ ->
+          throw createMismatchException("segment " + segment + " is the copy of another segment");
       case LogRecord.Marker marker -> {
         nextOffset = end.offset();
         crossBoundary(marker.stamp().toCheckpoint(end), marker.successor().id().epoch());
@@ -84,6 +89,17 @@ final class VerifiedPrefix {
     boundaries.add(new EpochBoundary(epoch(), checkpoint.sequence(), checkpoint.checksum()));
     moveTo(
         new Checkpoint(new Position(nextEpoch, 0), checkpoint.sequence(), checkpoint.checksum()));
+  }
+
+  /** Continues from {@code target} in the same epoch, and reports the events before it as a gap. */
+  void skipTo(Checkpoint target) {
+    if (target.sequence() > checkpoint.sequence()) {
+      gap = new Gap(checkpoint.sequence(), target.sequence());
+    } else if (target.sequence() < checkpoint.sequence()
+        || target.position().compareTo(checkpoint.position()) < 0) {
+      throw createMismatchException("its epoch was abandoned at the earlier " + target);
+    }
+    moveTo(target);
   }
 
   /** Checks the prefix against a writer's, and skips ahead to it if no batch lies between them. */

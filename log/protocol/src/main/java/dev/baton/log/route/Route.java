@@ -1,19 +1,69 @@
 package dev.baton.log.route;
 
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.segment.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chain of a partition's retained segments, in epoch order. Only the last may be pending.
  *
  * @param nextEpoch above every epoch that the route ever listed, so that none is reused
+ * @param departure outlives the trimming of the segments; stored only from feature level 2
  */
-public record Route(int partition, int nextEpoch, List<Segment> segments) {
+public record Route(
+    int partition, int nextEpoch, List<Segment> segments, @Nullable Departure departure) {
   public Route {
     segments = List.copyOf(segments);
+  }
+
+  public Route(int partition, int nextEpoch, List<Segment> segments) {
+    this(partition, nextEpoch, segments, null);
+  }
+
+  public Optional<Segment> findSegment(SegmentId id) {
+    return segments.stream().filter(segment -> segment.id().equals(id)).findFirst();
+  }
+
+  /** Returns the latest move between log clusters if a failure caused it. */
+  public Optional<Departure> findEvacuation() {
+    return Optional.ofNullable(departure).filter(latest -> latest.evacuationReason() != null);
+  }
+
+  /** Returns whether a reader at {@code position} needs the log cluster {@code name}. */
+  public boolean needsCluster(String name, Position position) {
+    return segments.stream().anyMatch(segment -> segment.needsCluster(name, position));
+  }
+
+  /** Returns the start of the segment after the last ended one that meets {@code condition}. */
+  public Optional<Checkpoint> findStartAfter(Predicate<Segment> condition) {
+    for (int index = segments.size() - 2; index >= 0; index--) {
+      Checkpoint end = segments.get(index).end();
+      if (end != null && condition.test(segments.get(index))) {
+        return Optional.of(
+            new Checkpoint(
+                new Position(segments.get(index + 1).id().epoch(), 0),
+                end.sequence(),
+                end.checksum()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public Route withSegments(List<Segment> newSegments) {
+    return new Route(partition, nextEpoch, newSegments, departure);
+  }
+
+  /** Returns this route with {@code changed} in place of the segment with the same ID. */
+  public Route withSegment(Segment changed) {
+    return withSegments(
+        segments.stream()
+            .map(segment -> segment.id().equals(changed.id()) ? changed : segment)
+            .toList());
   }
 
   /** Returns the last segment that is not pending. */
@@ -36,26 +86,42 @@ public record Route(int partition, int nextEpoch, List<Segment> segments) {
   public Route withPending(Segment successor) {
     List<Segment> changed = new ArrayList<>(segments);
     changed.add(successor.withState(new SegmentState.Pending()));
-    return new Route(partition, successor.id().epoch() + 1, changed);
+    return new Route(partition, successor.id().epoch() + 1, changed, departure);
   }
 
   public Route withoutPending() {
-    return new Route(
-        partition, nextEpoch, segments.stream().filter(segment -> !segment.isPending()).toList());
+    return withSegments(segments.stream().filter(segment -> !segment.isPending()).toList());
   }
 
   /**
    * Returns this route with its current segment sealed at {@code end}, then only {@code successor}.
    */
   public Route withSuccessor(Checkpoint end, Segment successor) {
+    return withSuccessor(new SegmentState.Sealed(end), successor);
+  }
+
+  /** Returns this route with its current segment in {@code state}, then only {@code successor}. */
+  public Route withSuccessor(SegmentState.Ended state, Segment successor) {
     List<Segment> changed = new ArrayList<>(withoutPending().segments);
-    Segment sealed = changed.removeLast();
-    if (end.position().epoch() != sealed.id().epoch()) {
+    Segment ended = changed.removeLast();
+    if (state.end().position().epoch() != ended.id().epoch()) {
       throw new IllegalArgumentException(
-          "end " + end.position() + " is not in segment " + sealed.id());
+          "end " + state.end().position() + " is not in segment " + ended.id());
     }
-    changed.add(sealed.withState(new SegmentState.Sealed(end)));
+    changed.add(ended.withState(state));
     changed.add(successor);
-    return new Route(partition, successor.id().epoch() + 1, changed);
+    String reason =
+        switch (state) {
+          case SegmentState.Sealed _ -> null;
+          case SegmentState.Evacuated evacuated -> evacuated.reason();
+          case SegmentState.Abandoned _ -> "an operator abandoned it";
+        };
+    return new Route(
+        partition,
+        successor.id().epoch() + 1,
+        changed,
+        ended.logCluster().equals(successor.logCluster())
+            ? departure
+            : new Departure(ended.logCluster(), ended.id().epoch(), reason));
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.log.route;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.segment.SegmentId;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,29 @@ public record Segment(
   /** Returns the recorded end, or null while the segment is pending or open. */
   public @Nullable Checkpoint end() {
     return state instanceof SegmentState.Ended ended ? ended.end() : null;
+  }
+
+  /** Returns whether the route may still record a copy. Once false, it stays false. */
+  public boolean acceptsCopy() {
+    return copy == null && !(state instanceof SegmentState.Abandoned);
+  }
+
+  /** Returns whether the segment or its copy is stored on the log cluster {@code name}. */
+  public boolean isStoredOn(String name) {
+    return logCluster.equals(name) || (copy != null && copy.logCluster().equals(name));
+  }
+
+  /**
+   * Returns whether a reader at {@code position} needs the log cluster {@code name} for this
+   * segment.
+   */
+  public boolean needsCluster(String name, Position position) {
+    if (position.epoch() > id.epoch() || !isStoredOn(name)) {
+      return false;
+    }
+    boolean isCopied =
+        copy != null && copy.containsOffset(position.epoch() == id.epoch() ? position.offset() : 0);
+    return !logCluster.equals(name) || !(isCopied || state instanceof SegmentState.Abandoned);
   }
 
   public Segment withState(SegmentState newState) {

@@ -55,6 +55,11 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Availability> probeServers(long timeoutMs) {
+    return guardCall(() -> store.probeServers(timeoutMs));
+  }
+
+  @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return guardCall(store::checkHealth);
   }

@@ -19,7 +19,8 @@ public interface SegmentReader extends Service {
 
   /**
    * Asks the cluster, without fencing, for an end below which all records are confirmed. It may lag
-   * one append behind an open segment, and is exact for a closed or fenced one.
+   * one append behind an open segment, and is exact for a closed or fenced one. It shows only that
+   * the log grows: an evacuation may record a lower end.
    *
    * @param knownEnd an end that is known to be confirmed, or 0
    */

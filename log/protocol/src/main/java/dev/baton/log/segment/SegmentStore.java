@@ -37,4 +37,10 @@ public interface SegmentStore extends Service {
 
   /** Checks zones, reachability, durability settings and free space. */
   CompletableFuture<List<HealthCheck>> checkHealth();
+
+  /**
+   * Sends each server one cheap request that needs no metadata, and waits {@code timeoutMs} at
+   * most.
+   */
+  CompletableFuture<Availability> probeServers(long timeoutMs);
 }

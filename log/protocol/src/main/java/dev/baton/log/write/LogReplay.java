@@ -2,6 +2,7 @@ package dev.baton.log.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.log.Checkpoint;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.Position;
 import dev.baton.log.format.IdRun;
@@ -14,21 +15,24 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.state.PartitionState;
+import dev.baton.log.state.StateDelta;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Advances a state to the fenced end of its partition, once. The replay starts at the state's end
- * or at the last record's recovery start, whichever is later, so a warm standby reads almost
- * nothing.
+ * Reads what a state lacks up to the fenced end of its partition, once. The replay starts at the
+ * state's end or at the last record's recovery start, whichever is later, so a warm standby reads
+ * almost nothing.
  */
 final class LogReplay {
   private final WriterContext context;
   private final PartitionState state;
   private final List<IdRun> runs = new ArrayList<>();
+  private @Nullable StateDelta recovered;
 
   LogReplay(WriterContext context, PartitionState state) {
     this.context = context;
@@ -48,8 +52,8 @@ final class LogReplay {
   }
 
   /**
-   * Advances the state to {@code end}, the end of the route's current segment, whose last record is
-   * {@code last}.
+   * Reads up to {@code end}, the end of the route's current segment, whose last record is {@code
+   * last}.
    */
   CompletableFuture<Void> recoverState(Route route, Position end, LogRecord last) {
     if (state.end().compareTo(end) > 0) {
@@ -66,11 +70,25 @@ final class LogReplay {
                   .thenRunAsync(
                       () -> {
                         runs.sort(Comparator.comparingLong(IdRun::firstIndex));
-                        state.extendPrefix(runs, end, stamp);
+                        recovered = new StateDelta(runs, true, end, stamp);
                       },
                       context.loop());
             },
             context.loop());
+  }
+
+  Checkpoint getRecoveredEnd() {
+    StateDelta delta = requireNonNull(recovered);
+    return delta.stamp().toCheckpoint(delta.end());
+  }
+
+  /**
+   * Advances the state, once the route records the recovered end. Until then an evacuation may
+   * record a lower one, and the state would have the IDs of batches that do not count.
+   */
+  void applyRecoveredState() {
+    StateDelta delta = requireNonNull(recovered);
+    state.extendPrefix(delta.runs(), delta.end(), delta.stamp());
   }
 
   /** Searches backward through segments that hold only headers. */

@@ -3,12 +3,17 @@ package dev.baton.log.write;
 import dev.baton.log.Position;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
+import dev.baton.log.format.RecordState;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A segment that this node created, whose confirmed headers end at {@code headerEnd}. */
+/**
+ * A segment that this node created, whose confirmed records, none with a batch, end at {@code
+ * headerEnd}.
+ */
 public record OpenSegment(Segment segment, SegmentAppender appender, Position headerEnd) {
   /** Creates a segment that no route lists yet, and confirms its header. */
   static CompletableFuture<OpenSegment> createSegment(
@@ -30,10 +35,28 @@ public record OpenSegment(Segment segment, SegmentAppender appender, Position he
                 }));
   }
 
+  /** Completes once {@code logCluster} has confirmed an append to a trial segment. */
+  public static CompletableFuture<Void> runTrialAppend(WriterContext context, String logCluster) {
+    return createSegment(context, -1, 1, logCluster)
+        .thenAccept(trial -> trial.deleteUnlisted(context));
+  }
+
   /** Proves that the segment is writable now. */
   CompletableFuture<OpenSegment> appendHeader() {
+    return appendRecord(new LogRecord.Header(segment.id()));
+  }
+
+  /**
+   * Stores the state from which the segment starts, so that a takeover needs no record of its
+   * predecessor.
+   */
+  CompletableFuture<OpenSegment> appendStamp(RecordState stamp) {
+    return appendRecord(new LogRecord.Group(stamp, List.of(), List.of()));
+  }
+
+  private CompletableFuture<OpenSegment> appendRecord(LogRecord record) {
     return appender
-        .appendRecord(RecordCodec.encodeRecord(new LogRecord.Header(segment.id())))
+        .appendRecord(RecordCodec.encodeRecord(record))
         .thenApply(offset ->
             new OpenSegment(segment, appender, new Position(segment.id().epoch(), offset + 1)));
   }

@@ -1,5 +1,6 @@
 package dev.baton.log.write;
 
+import dev.baton.common.ConflictException;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
@@ -11,6 +12,8 @@ import dev.baton.log.format.IdRun;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.state.PartitionState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Deduplicates, appends and acks the batches of one partition, through any number of handoffs
  * between log clusters. It makes no metadata call. The first failed append stops it for good, and
- * only a {@link Takeover} can tell what that append did. Confined to the context's loop.
+ * only a {@link Takeover} can tell what that append did; an {@link Evacuation} makes it irrelevant.
+ * Confined to the context's loop.
  */
 public final class PartitionWriter {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionWriter.class);
@@ -38,7 +42,8 @@ public final class PartitionWriter {
     STOPPED
   }
 
-  private record Append(LogRecord.Stamped record, long startMs, CompletableFuture<Long> offset) {}
+  private record Append(
+      LogRecord.Stamped record, byte[] bytes, long startMs, CompletableFuture<Long> offset) {}
 
   private final WriterContext context;
   private final PartitionState state;
@@ -53,6 +58,11 @@ public final class PartitionWriter {
   private @Nullable OpenSegment localSuccessor;
   private CompletableFuture<Checkpoint> sealedEnd = new CompletableFuture<>();
   private Position previousEnd;
+  private boolean hasMovedToNode;
+
+  /** When the writer stopped, the start of its longest unfinished wait. */
+  private long stallStartMs;
+
   private long freshAsOfMs = ReadResult.NEVER_FRESH;
 
   /**
@@ -84,6 +94,19 @@ public final class PartitionWriter {
     return acks.getMaxLatencyMs();
   }
 
+  /**
+   * Returns for how long its oldest batch or append has been unconfirmed. A stop does not end that.
+   */
+  public long measureStallMs() {
+    long nowMs = context.loop().monotonicMs();
+    if (phase == Phase.STOPPED) {
+      return nowMs - stallStartMs;
+    }
+    return Math.max(
+        acks.measureOldestWait(),
+        appendsInFlight.isEmpty() ? 0 : nowMs - appendsInFlight.element().startMs());
+  }
+
   /** Returns what readers may read, with its freshness on this process's clock. */
   public Tail getTail() {
     return new Tail(state.checkpoint(), previousEnd, freshAsOfMs);
@@ -107,6 +130,21 @@ public final class PartitionWriter {
       LOG.info("The writer of segment {} stops: {}", segment().id(), reason);
       stopAt(segment(), reason);
     }
+  }
+
+  /**
+   * Stops, and returns the state at the confirmed end of segment {@code id}. No later confirmation
+   * counts.
+   *
+   * @throws ConflictException if its marker is confirmed, because the successor may have acked
+   *     batches
+   */
+  PartitionState stopForEvacuation(SegmentId id) {
+    if (hasMovedToNode || !segment().id().equals(id)) {
+      throw new ConflictException("segment " + id + " has ended with a marker");
+    }
+    stopWriting("it leaves log cluster " + segment().logCluster());
+    return state;
   }
 
   /**
@@ -143,6 +181,19 @@ public final class PartitionWriter {
     previousEnd = state.end();
     state.extendPrefix(List.of(), segment.headerEnd(), state.stamp());
     assembler.beginSegment();
+    SegmentId id = segment.segment().id();
+    context
+        .retainedRecords()
+        .addSegment(id, state.stamp().toCheckpoint(new Position(id.epoch(), 0)));
+    // One header stands for all records so far, none of which has a batch.
+    context
+        .retainedRecords()
+        .addRecord(
+            id,
+            new SegmentRecord(
+                segment.headerEnd().offset() - 1,
+                RecordCodec.encodeRecord(new LogRecord.Header(id))),
+            state.checkpoint());
   }
 
   private void scheduleAppend() {
@@ -170,9 +221,9 @@ public final class PartitionWriter {
 
   private void appendRecord(LogRecord.Stamped record) {
     long startMs = context.loop().monotonicMs();
-    CompletableFuture<Long> offset =
-        current.appender().appendRecord(RecordCodec.encodeRecord(record));
-    appendsInFlight.add(new Append(record, startMs, offset));
+    byte[] bytes = RecordCodec.encodeRecord(record);
+    CompletableFuture<Long> offset = current.appender().appendRecord(bytes);
+    appendsInFlight.add(new Append(record, bytes, startMs, offset));
     context
         .loop()
         .onCompletion(
@@ -186,18 +237,21 @@ public final class PartitionWriter {
         && appendsInFlight.element().offset().state() == Future.State.SUCCESS) {
       Append append = appendsInFlight.remove();
       freshAsOfMs = append.startMs();
-      applyRecord(append.record(), append.offset().resultNow());
+      applyRecord(append.record(), new SegmentRecord(append.offset().resultNow(), append.bytes()));
     }
     scheduleAppend();
   }
 
-  private void applyRecord(LogRecord.Stamped record, long offset) {
+  private void applyRecord(LogRecord.Stamped record, SegmentRecord stored) {
     if (record instanceof LogRecord.Fragment fragment && !fragment.isLast()) {
+      context.retainedRecords().addRecord(segment().id(), stored, null);
       return;
     }
     int epoch = segment().id().epoch();
+    long offset = stored.offset();
     IdRun batchIds = record.collectBatchIds();
     state.extendPrefix(List.of(batchIds), new Position(epoch, offset + 1), record.stamp());
+    context.retainedRecords().addRecord(segment().id(), stored, state.checkpoint());
     acks.completeAcks(batchIds.idCount(), new Position(epoch, offset));
     if (record instanceof LogRecord.Marker marker) {
       followMarker(marker);
@@ -207,6 +261,7 @@ public final class PartitionWriter {
   private void followMarker(LogRecord.Marker marker) {
     sealedEnd.complete(state.checkpoint());
     if (localSuccessor == null) {
+      hasMovedToNode = true;
       stopAt(marker.successor(), "it has moved to " + marker.successor().writer());
     } else {
       current.appender().closeSegment();
@@ -215,6 +270,7 @@ public final class PartitionWriter {
   }
 
   private void stopAt(Segment latest, String reason) {
+    stallStartMs = context.loop().monotonicMs() - measureStallMs();
     phase = Phase.STOPPED;
     timer.cancel();
     appendsInFlight.clear();

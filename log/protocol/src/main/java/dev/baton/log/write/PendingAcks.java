@@ -66,7 +66,7 @@ final class PendingAcks {
   }
 
   /** Returns the age of the oldest batch, after rotating the maxima to the current second. */
-  private long measureOldestWait() {
+  long measureOldestWait() {
     long nowMs = loop.monotonicMs();
     long second = nowMs / 1_000;
     if (second != currentSecond) {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Read the route, and fence its current segment.
  *   <li>If that ends in a marker, acked or not, fence the successor too. Otherwise drop any pending
  *       successor.
- *   <li>Replay the log into the state, and create a segment on the cluster of the last one fenced.
+ *   <li>Replay the log, and create a segment on the cluster of the last one fenced.
  *   <li>Record the ends and the new epoch, only if the route is still the one read before the
  *       fence, apart from old segments that were removed.
  * </ol>
@@ -30,13 +30,13 @@ public final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
   private final WriterContext context;
-  private final PartitionState state;
+
   private final Versioned<Route> base;
   private final LogReplay replay;
 
   private Takeover(WriterContext context, PartitionState state, Versioned<Route> base) {
     this.context = context;
-    this.state = state;
+
     this.base = base;
     this.replay = new LogReplay(context, state);
   }
@@ -103,8 +103,16 @@ public final class Takeover {
         })
         .thenCompose(fenced ->
             created.thenComposeAsync(
-                next -> recordEpoch(next, fenced.withSuccessor(state.checkpoint(), next.segment())),
-                context.loop()));
+                next ->
+                    recordEpoch(
+                        next, fenced.withSuccessor(replay.getRecoveredEnd(), next.segment())),
+                context.loop()))
+        .thenApplyAsync(
+            next -> {
+              replay.applyRecoveredState();
+              return next;
+            },
+            context.loop());
   }
 
   /**
@@ -158,9 +166,7 @@ public final class Takeover {
           if (isBaseOrTrimmedBase(route)) {
             int firstEpoch =
                 route.segments().isEmpty() ? 0 : route.segments().getFirst().id().epoch();
-            return new Route(
-                route.partition(),
-                replacement.nextEpoch(),
+            return replacement.withSegments(
                 replacement.segments().stream()
                     .filter(segment -> segment.id().epoch() >= firstEpoch)
                     .toList());

@@ -20,6 +20,7 @@ public record WriterContext(
     String nodeName,
     EventLoop loop,
     AppendPacer pacer,
+    RetainedRecords retainedRecords,
     RandomGenerator random,
     SegmentStores stores,
     RouteStore routes,
@@ -28,11 +29,6 @@ public record WriterContext(
   /** Runs {@code operation} on a reader of {@code segment}, and then closes the reader. */
   public <T> CompletableFuture<T> useReader(
       Segment segment, Function<SegmentReader, CompletableFuture<T>> operation) {
-    return stores
-        .getStore(segment.logCluster())
-        .thenCompose(store -> {
-          SegmentReader reader = store.openReader(segment.id());
-          return operation.apply(reader).whenComplete((_, _) -> reader.close());
-        });
+    return stores.useReader(segment.logCluster(), segment.id(), operation);
   }
 }

@@ -12,13 +12,15 @@ import dev.baton.log.state.DeduplicationWindow;
  * @param snapshotIntervalMs the mean time between snapshots of a busy partition
  * @param deduplicationWindowMs for how much log time a batch ID is kept
  * @param maxIdCountPerNode the most batch IDs that a node holds, as a writer or a standby
+ * @param maxRetainedBytesPerNode the memory for confirmed records that consumers have not committed
  */
 public record WriterLimits(
     int maxGroupBytes,
     long maxUnconfirmedBytes,
     long snapshotIntervalMs,
     long deduplicationWindowMs,
-    long maxIdCountPerNode) {
+    long maxIdCountPerNode,
+    long maxRetainedBytesPerNode) {
   /** The window is the promised 15 minutes, plus one for a resend's way to the writer. */
   public static final WriterLimits DEFAULT =
       new WriterLimits(
@@ -27,4 +29,20 @@ public record WriterLimits(
           18_000,
           16 * 60_000,
           MemoryPool.DEDUPLICATION.limitBytes() / DeduplicationWindow.MAX_BYTES_PER_ID);
+
+  /** Creates limits that retain records in their share of the heap. */
+  public WriterLimits(
+      int maxGroupBytes,
+      long maxUnconfirmedBytes,
+      long snapshotIntervalMs,
+      long deduplicationWindowMs,
+      long maxIdCountPerNode) {
+    this(
+        maxGroupBytes,
+        maxUnconfirmedBytes,
+        snapshotIntervalMs,
+        deduplicationWindowMs,
+        maxIdCountPerNode,
+        MemoryPool.RETAINED_RECORDS.limitBytes());
+  }
 }

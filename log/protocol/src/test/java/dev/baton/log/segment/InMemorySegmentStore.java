@@ -91,6 +91,11 @@ public final class InMemorySegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Availability> probeServers(long timeoutMs) {
+    return CompletableFuture.completedFuture(Availability.ALL_SERVERS);
+  }
+
+  @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return runLocked(() -> health);
   }

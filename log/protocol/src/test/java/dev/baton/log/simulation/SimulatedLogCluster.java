@@ -1,6 +1,7 @@
 package dev.baton.log.simulation;
 
 import dev.baton.common.UnavailableException;
+import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.InMemorySegmentStore;
 import dev.baton.log.segment.SegmentAppender;
@@ -8,10 +9,14 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -21,11 +26,37 @@ import java.util.function.Supplier;
  */
 public final class SimulatedLogCluster {
   private static final long TIMEOUT_MS = 2_000;
+  private static final long SLOW_APPEND_MS = 6_000;
+
+  /** A fault of the cluster's servers. */
+  public enum Fault {
+    NONE,
+    /** Every call fails at once. */
+    DEAD,
+    /** Calls take effect once the fault ends, also those that have timed out. */
+    FROZEN,
+    /** Calls take effect, and get no reply. */
+    MUTE,
+    /** Appends fail. */
+    FULL,
+    /** Appends take effect after their timeout, and all servers answer probes. */
+    SLOW,
+    /** One zone is down, and only probes are answered until its failover ends. */
+    FAILOVER
+  }
+
+  private enum CallKind {
+    APPEND,
+    PROBE,
+    OTHER
+  }
 
   private final SimulatedNetwork network;
   private final String name;
   private final InMemorySegmentStore store;
   private final Map<SegmentId, Long> visibleEnds = new HashMap<>();
+  private Fault fault = Fault.NONE;
+  private final Queue<Runnable> deferredOperations = new ArrayDeque<>();
 
   /** Creates a cluster whose host on {@code network} is called {@code name}. */
   public SimulatedLogCluster(SimulatedNetwork network, String name) {
@@ -41,6 +72,41 @@ public final class SimulatedLogCluster {
 
   public SegmentStore connect(SimulatedProcess process) {
     return new Client(process);
+  }
+
+  public void setFault(Fault newFault) {
+    fault = newFault;
+    while (!deferredOperations.isEmpty()) {
+      deferredOperations.remove().run();
+    }
+  }
+
+  private <T> CompletableFuture<T> runOperation(
+      CallKind kind, Supplier<CompletableFuture<T>> operation) {
+    return switch (fault) {
+      case NONE -> operation.get();
+      case DEAD -> CompletableFuture.failedFuture(new UnavailableException(name + " is down"));
+      case FROZEN -> runAfterFault(operation);
+      case MUTE -> operation.get().handle((_, _) -> 0).thenCompose(_ -> new CompletableFuture<>());
+      case FULL ->
+          kind == CallKind.APPEND
+              ? CompletableFuture.failedFuture(new UnavailableException(name + " is full"))
+              : operation.get();
+      case SLOW ->
+          kind == CallKind.APPEND
+              ? runLater(task -> network.simulation().schedule(SLOW_APPEND_MS, task), operation)
+              : operation.get();
+      case FAILOVER -> kind == CallKind.PROBE ? operation.get() : runAfterFault(operation);
+    };
+  }
+
+  private <T> CompletableFuture<T> runAfterFault(Supplier<CompletableFuture<T>> operation) {
+    return runLater(deferredOperations::add, operation);
+  }
+
+  private static <T> CompletableFuture<T> runLater(
+      Executor executor, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.supplyAsync(operation, executor).thenCompose(Function.identity());
   }
 
   private CompletableFuture<Long> sealSegment(SegmentId id) {
@@ -67,7 +133,8 @@ public final class SimulatedLogCluster {
 
     @Override
     public CompletableFuture<Long> fenceSegment(SegmentId id) {
-      return network.callWithDuplicates(process, name, TIMEOUT_MS, () -> sealSegment(id));
+      return network.callWithDuplicates(
+          process, name, TIMEOUT_MS, () -> runOperation(CallKind.OTHER, () -> sealSegment(id)));
     }
 
     @Override
@@ -91,6 +158,16 @@ public final class SimulatedLogCluster {
     }
 
     @Override
+    public CompletableFuture<Availability> probeServers(long timeoutMs) {
+      return call(
+          CallKind.PROBE,
+          timeoutMs,
+          () ->
+              CompletableFuture.completedFuture(
+                  fault == Fault.FAILOVER ? Availability.QUORUM : Availability.ALL_SERVERS));
+    }
+
+    @Override
     public CompletableFuture<List<HealthCheck>> checkHealth() {
       return call(store::checkHealth);
     }
@@ -99,7 +176,12 @@ public final class SimulatedLogCluster {
     public void close() {}
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> operation) {
-      return network.call(process, name, TIMEOUT_MS, operation);
+      return call(CallKind.OTHER, TIMEOUT_MS, operation);
+    }
+
+    <T> CompletableFuture<T> call(
+        CallKind kind, long timeoutMs, Supplier<CompletableFuture<T>> operation) {
+      return network.call(process, name, timeoutMs, () -> runOperation(kind, operation));
     }
   }
 
@@ -123,15 +205,18 @@ public final class SimulatedLogCluster {
       int index = sentCount++;
       long endWhenSent = confirmedEnd;
       CompletableFuture<Long> reply =
-          client.call(() -> {
-            if (index != receivedCount) {
-              return CompletableFuture.failedFuture(
-                  new UnavailableException("an earlier append was lost"));
-            }
-            receivedCount++;
-            visibleEnds.merge(id, endWhenSent, Math::max);
-            return stored.appendRecord(record);
-          });
+          client.call(
+              CallKind.APPEND,
+              TIMEOUT_MS,
+              () -> {
+                if (index != receivedCount) {
+                  return CompletableFuture.failedFuture(
+                      new UnavailableException("an earlier append was lost"));
+                }
+                receivedCount++;
+                visibleEnds.merge(id, endWhenSent, Math::max);
+                return stored.appendRecord(record);
+              });
       lastAppend =
           lastAppend
               .thenCompose(_ -> reply)

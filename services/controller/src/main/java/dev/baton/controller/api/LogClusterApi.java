@@ -3,6 +3,7 @@ package dev.baton.controller.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Endpoint;
+import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
@@ -35,7 +36,8 @@ public final class LogClusterApi {
       @Nullable String name,
       @Nullable String engine,
       @Nullable String address,
-      @Nullable JsonNode clientProperties) {}
+      @Nullable JsonNode clientProperties,
+      @Nullable Boolean fallback) {}
 
   record RetirementRefusal(String error, List<String> neededBy) {}
 
@@ -76,8 +78,13 @@ public final class LogClusterApi {
         .toList();
   }
 
-  /** Idempotent. The name of a retired cluster may be used again. */
+  /**
+   * Idempotent, and may change {@code fallback}. The name of a retired cluster may be used again.
+   */
   private LogClusterView registerLogCluster(LogCluster logCluster) {
+    if (logCluster.fallback() != null) {
+      cluster.watchFeatures().requireFeature(Feature.EVACUATION, "\"fallback\": false");
+    }
     // The engine rejects invalid client properties, and needs no server for that.
     LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster).close();
     Futures.awaitResult(
@@ -87,7 +94,7 @@ public final class LogClusterApi {
             current -> {
               if (current.isPresent()
                   && !current.get().retired()
-                  && !current.get().equals(logCluster)) {
+                  && !current.get().hasSameConnection(logCluster)) {
                 throw new ConflictException(
                     "name \""
                         + logCluster.name()
@@ -127,7 +134,12 @@ public final class LogClusterApi {
             .map(server -> Endpoint.parse(server).toString())
             .collect(Collectors.joining(","));
     return new LogCluster(
-        name, engine, address, parseProperties(registration.clientProperties()), false);
+        name,
+        engine,
+        address,
+        parseProperties(registration.clientProperties()),
+        false,
+        Boolean.FALSE.equals(registration.fallback()) ? false : null);
   }
 
   private static Map<String, String> parseProperties(@Nullable JsonNode json) {

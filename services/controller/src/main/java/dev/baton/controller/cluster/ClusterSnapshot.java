@@ -82,6 +82,17 @@ public record ClusterSnapshot(
     return nodes.values().stream().filter(node -> node.info().role() == role).toList();
   }
 
+  /** Returns the names of the log clusters that fail a health check, in order. */
+  public List<String> listFailedLogClusters() {
+    return logClusterHealth.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().stream()
+                .anyMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   public boolean isDataPartition(int partition) {
     return partition < settings.partitionCount();
   }

@@ -4,6 +4,7 @@ import dev.baton.common.Futures;
 import dev.baton.controller.cluster.Messages;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.SegmentStores;
@@ -62,16 +63,28 @@ public final class OrphanCollector {
         Objects.requireNonNullElse(previousListings.put(logCluster, Set.copyOf(listing)), Set.of());
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     for (SegmentId id : listing) {
-      if (id.partition() < 0 ? previous.contains(id) : isOrphan(id, routes.get(id.partition()))) {
+      if (id.partition() < 0
+          ? previous.contains(id)
+          : isOrphan(id, logCluster, routes.get(id.partition()))) {
         Futures.awaitResult(store.deleteSegment(id));
         LOG.info("Deleted orphan segment {} on {}", id, logCluster);
       }
     }
   }
 
-  private static boolean isOrphan(SegmentId id, @Nullable Route route) {
+  private static boolean isOrphan(SegmentId id, String logCluster, @Nullable Route route) {
     return route != null
         && id.epoch() < route.nextEpoch()
-        && route.segments().stream().noneMatch(segment -> segment.id().equals(id));
+        && route.segments().stream()
+            .noneMatch(segment -> segment.id().equals(id) || mayBeCopy(id, logCluster, segment));
+  }
+
+  /** A copy has its original's epoch, and enters the route only once it is complete. */
+  private static boolean mayBeCopy(SegmentId id, String logCluster, Segment original) {
+    return original.copy() != null
+        ? original.copy().id().equals(id)
+        : original.acceptsCopy()
+            && original.id().epoch() == id.epoch()
+            && !original.logCluster().equals(logCluster);
   }
 }

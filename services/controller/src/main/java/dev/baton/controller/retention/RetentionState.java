@@ -11,9 +11,11 @@ import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What the consumers need of the log. The consumers are read after {@code retention}, which every
@@ -64,6 +66,16 @@ record RetentionState(
       }
     }
     return checkpoints;
+  }
+
+  /**
+   * Returns the earliest of {@code start} and the checkpoints from which consumers need {@code
+   * partition}.
+   */
+  Checkpoint limitToConsumers(int partition, Checkpoint start) {
+    return Stream.concat(Stream.of(start), getConsumerCheckpoints(partition).values().stream())
+        .min(Comparator.comparing(Checkpoint::position))
+        .orElseThrow();
   }
 
   /** Stores those of {@code starts} that are later than the stored ones, and returns the result. */

@@ -1,7 +1,5 @@
 package dev.baton.controller.retention;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
 import dev.baton.common.ErrorCode;
@@ -13,16 +11,15 @@ import dev.baton.controller.cluster.Messages;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.controller.switching.SwitchHistory;
 import dev.baton.log.Checkpoint;
-import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,8 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Retires a log cluster that nothing needs. Stateless, blocking and usable on any controller.
  *
- * <p>Only a switch puts a partition on a cluster that its route does not end on. The final
- * transaction checks that the switches have not changed since before the routes were read.
+ * <p>A switch, an evacuation or a copy may start to use the cluster at any time. The final
+ * transaction checks that neither the switches nor the routes have changed since they were read.
  */
 public final class Retirement {
   private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
@@ -83,18 +80,30 @@ public final class Retirement {
     List<String> dependents = listDependents(name, history.value(), routes, state);
     if (dependents.isEmpty()) {
       removeSegments(name, routes, state);
-      Futures.awaitResult(
-          metadata.commit(
-              List.of(
-                  SwitchHistory.TABLE.check(Tables.SINGLETON_KEY, history.version()),
-                  Tables.LOG_CLUSTERS.put(
-                      name,
-                      new LogCluster(
-                          name, logCluster.engine(), logCluster.address(), Map.of(), true),
-                      entry.version()))));
+      List<Change> changes = checkRoutes(name, state);
+      changes.add(SwitchHistory.TABLE.check(Tables.SINGLETON_KEY, history.version()));
+      changes.add(
+          Tables.LOG_CLUSTERS.put(
+              name,
+              new LogCluster(name, logCluster.engine(), logCluster.address(), Map.of(), true),
+              entry.version()));
+      Futures.awaitResult(metadata.commit(changes));
       LOG.info("Retired log cluster {}", logCluster);
     }
     return dependents;
+  }
+
+  /** Returns the conditions under which no route needs the log cluster {@code name}. */
+  private List<Change> checkRoutes(String name, RetentionState state) {
+    List<Change> checks = new ArrayList<>();
+    Futures.awaitResult(metadata.readTable(Tables.ROUTES))
+        .forEach((key, route) -> {
+          if (!listDependencies(name, route.value(), state).isEmpty()) {
+            throw new ConflictException("partition " + key + " has started to use " + name);
+          }
+          checks.add(Tables.ROUTES.check(key, route.version()));
+        });
+    return checks;
   }
 
   private static List<String> listDependents(
@@ -125,13 +134,14 @@ public final class Retirement {
       return List.of("it receives the writes of");
     }
     List<String> needs = new ArrayList<>();
-    findStartAfter(name, route)
+    route
+        .findStartAfter(segment -> segment.isStoredOn(name))
         .map(Checkpoint::position)
         .ifPresent(start -> {
           state
               .getConsumerCheckpoints(route.partition())
               .forEach((consumer, checkpoint) -> {
-                if (checkpoint.position().compareTo(start) < 0) {
+                if (route.needsCluster(name, checkpoint.position())) {
                   needs.add("consumer " + consumer + " has not committed past it on");
                 }
               });
@@ -142,24 +152,12 @@ public final class Retirement {
     return needs;
   }
 
-  /** Returns the start of the segment after the last one on {@code name}, which must be sealed. */
-  private static Optional<Checkpoint> findStartAfter(String name, Route route) {
-    int index = route.segments().stream().map(Segment::logCluster).toList().lastIndexOf(name);
-    if (index < 0) {
-      return Optional.empty();
-    }
-    Checkpoint end = requireNonNull(route.segments().get(index).end());
-    return Optional.of(
-        new Checkpoint(
-            new Position(route.segments().get(index + 1).id().epoch(), 0),
-            end.sequence(),
-            end.checksum()));
-  }
-
   private void removeSegments(String name, Map<Integer, Route> routes, RetentionState state) {
     Map<Integer, Checkpoint> starts = new TreeMap<>();
     routes.forEach((partition, route) ->
-        findStartAfter(name, route).ifPresent(start -> starts.put(partition, start)));
+        route
+            .findStartAfter(segment -> segment.isStoredOn(name))
+            .ifPresent(start -> starts.put(partition, state.limitToConsumers(partition, start))));
     state.advanceStarts(metadata, starts);
     List<CompletableFuture<List<Segment>>> drops =
         starts.entrySet().stream()

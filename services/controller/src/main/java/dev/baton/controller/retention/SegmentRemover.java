@@ -85,10 +85,7 @@ public final class SegmentRemover {
     }
     String key = Table.formatKey(route.partition());
     Route shortened =
-        new Route(
-            route.partition(),
-            route.nextEpoch(),
-            route.segments().subList(dropped.size(), route.segments().size()));
+        route.withSegments(route.segments().subList(dropped.size(), route.segments().size()));
     List<HandoffAudit> audits =
         HandoffAudit.auditRoute(route, consumers).stream()
             .filter(audit -> audit.epoch() < firstRetainedEpoch)

@@ -6,6 +6,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -22,7 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class Trimmer {
   private static final Comparator<Checkpoint> BY_POSITION =
       Comparator.comparing(Checkpoint::position);
   private static final int MAX_SAMPLE_COUNT = 200;
+  private static final long LOST_CLUSTER_TIMEOUT_MS = 30_000;
 
   private final MetadataStore metadata;
   private final SegmentStores stores;
@@ -52,6 +54,7 @@ public final class Trimmer {
   private final List<Sample> samples = new ArrayList<>();
   private final Map<Integer, Position> trimmedPositions = new ConcurrentHashMap<>();
   private final Set<Integer> partitionsInProgress = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> failureTimesMs = new HashMap<>();
   private long nextWarningTimeMs = Long.MIN_VALUE;
 
   public Trimmer(
@@ -93,16 +96,19 @@ public final class Trimmer {
   /** Advances the retained starts, which blocks, and discards data in the background. */
   public void trimLog() {
     RetentionState state = RetentionState.loadFrom(metadata, snapshots.get());
-    Map<Integer, Checkpoint> starts = new HashMap<>();
-    getExpiredPrefixes()
-        .forEach((partition, expired) ->
-            starts.put(
-                partition,
-                Stream.concat(
-                        Stream.of(expired),
-                        state.getConsumerCheckpoints(partition).values().stream())
-                    .min(BY_POSITION)
-                    .orElseThrow()));
+    Map<Integer, Checkpoint> starts = new HashMap<>(getExpiredPrefixes());
+    Set<String> lostClusters = updateLostClusters(state.snapshot());
+    state
+        .snapshot()
+        .routes()
+        .forEach((partition, route) ->
+            route
+                .findStartAfter(segment ->
+                    lostClusters.contains(segment.logCluster())
+                        || segment.state() instanceof SegmentState.Abandoned)
+                .ifPresent(
+                    start -> starts.merge(partition, start, BinaryOperator.maxBy(BY_POSITION))));
+    starts.replaceAll(state::limitToConsumers);
     Retention retention = state.advanceStarts(metadata, starts);
     state
         .snapshot()
@@ -122,6 +128,20 @@ public final class Trimmer {
         });
   }
 
+  /**
+   * Returns the clusters that lose their minimum retention, because a new consumer would wait for
+   * them.
+   */
+  private Set<String> updateLostClusters(ClusterSnapshot snapshot) {
+    long nowMs = monotonicMs.getAsLong();
+    List<String> failed = snapshot.listFailedLogClusters();
+    failureTimesMs.keySet().retainAll(failed);
+    return failed.stream()
+        .filter(name ->
+            nowMs - failureTimesMs.computeIfAbsent(name, _ -> nowMs) >= LOST_CLUSTER_TIMEOUT_MS)
+        .collect(Collectors.toSet());
+  }
+
   private CompletableFuture<?> discardBelow(
       Route route, Position limit, List<ConsumerProgress> consumers) {
     Segment first = route.segments().getFirst();
@@ -132,6 +152,8 @@ public final class Trimmer {
     }
     if (first.id().epoch() > limit.epoch()
         || limit.offset() == 0
+        || first.copy() != null
+        || first.state() instanceof SegmentState.Abandoned
         || limit.equals(trimmedPositions.get(route.partition()))) {
       return CompletableFuture.allOf();
     }

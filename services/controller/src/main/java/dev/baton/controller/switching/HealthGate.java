@@ -46,7 +46,7 @@ final class HealthGate {
     return targetLatencyMs > Math.max(thresholdMs, MAX_LATENCY_RATIO * sourceLatencyMs);
   }
 
-  private Optional<String> findFailedCheck(ClusterSnapshot snapshot) {
+  Optional<String> findFailedCheck(ClusterSnapshot snapshot) {
     return snapshot.logClusterHealth().getOrDefault(plan.target(), List.of()).stream()
         .filter(check -> check.outcome() == HealthCheck.Outcome.FAILED)
         .findFirst()

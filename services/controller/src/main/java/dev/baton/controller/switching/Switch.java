@@ -3,9 +3,13 @@ package dev.baton.controller.switching;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.ConflictException;
+import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  * SwitchDriver} moves partitions until the goal is reached, and then records the result.
  *
  * <pre>
- * running      -> paused (operator or gate), completed, aborted, rolling_back
+ * running      -> paused (operator, gate or failed target), completed, aborted, rolling_back
  * paused       -> running or rolling_back (operator, or the gate that paused it), aborted
- * rolling_back -> paused (operator), aborted, rolled_back
+ * rolling_back -> paused (operator or failed source), aborted, rolled_back
  * completed, aborted -> rolling_back
  * </pre>
  *
  * @param forced whether the health gates are ignored
  * @param reason why it is paused or makes no progress
  * @param result present once the goal is reached
+ * @param knownEvacuations by partition, the epoch of an evacuation that preceded the operator's
+ *     last request; absent if there is none
  */
 public record Switch(
     String id,
@@ -31,7 +37,8 @@ public record Switch(
     Pause pause,
     boolean forced,
     @Nullable String reason,
-    @Nullable Result result) {
+    @Nullable Result result,
+    @Nullable Map<Integer, Integer> knownEvacuations) {
   /** Where the partitions are to end: on the target, where they are now, or on their sources. */
   public enum Goal {
     COMPLETE,
@@ -43,7 +50,13 @@ public record Switch(
   public enum Pause {
     NONE,
     OPERATOR,
-    AUTOMATIC
+    AUTOMATIC,
+    /** The cluster to which partitions move has failed. Only an operator resumes the switch. */
+    CLUSTER_FAILURE;
+
+    public boolean needsOperator() {
+      return this == OPERATOR || this == CLUSTER_FAILURE;
+    }
   }
 
   /** When the switch finished, and how many data partitions it left on the target. */
@@ -82,7 +95,8 @@ public record Switch(
             Pause.NONE,
             forced || action == SwitchAction.FORCE,
             null,
-            result);
+            result,
+            knownEvacuations);
       }
       case ABORT -> {
         requireState(!isFinished() || goal == Goal.ABORT, action);
@@ -93,11 +107,38 @@ public record Switch(
   }
 
   Switch withPause(Pause newPause, @Nullable String newReason) {
-    return new Switch(id, plan, startTimeMs, goal, newPause, forced, newReason, null);
+    return new Switch(
+        id, plan, startTimeMs, goal, newPause, forced, newReason, null, knownEvacuations);
   }
 
   Switch withResult(Result newResult) {
-    return new Switch(id, plan, startTimeMs, goal, Pause.NONE, forced, null, newResult);
+    return new Switch(id, plan, startTimeMs, goal, Pause.NONE, forced, null, newResult, null);
+  }
+
+  /** Returns the switch for which the evacuations in {@code routes} are no reason to pause. */
+  Switch withKnownEvacuations(Map<Integer, Route> routes) {
+    Map<Integer, Integer> epochs = new TreeMap<>();
+    listEvacuations(routes)
+        .forEach((partition, departure) -> epochs.put(partition, departure.epoch()));
+    return new Switch(
+        id,
+        plan,
+        startTimeMs,
+        goal,
+        pause,
+        forced,
+        reason,
+        result,
+        epochs.isEmpty() || isFinished() ? null : epochs);
+  }
+
+  /** Returns an evacuation from a destination that happened after the operator's last request. */
+  Optional<Departure> findNewEvacuation(Map<Integer, Route> routes) {
+    Map<Integer, Integer> known = Objects.requireNonNullElse(knownEvacuations, Map.of());
+    return listEvacuations(routes).entrySet().stream()
+        .filter(entry -> entry.getValue().epoch() > known.getOrDefault(entry.getKey(), 0))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   /** Returns the log cluster to which the goal moves {@code partition}. */
@@ -120,6 +161,18 @@ public record Switch(
         .isPresent();
   }
 
+  private Map<Integer, Departure> listEvacuations(Map<Integer, Route> routes) {
+    Map<Integer, Departure> evacuations = new TreeMap<>();
+    for (int partition : plan.sources().keySet()) {
+      Optional.ofNullable(routes.get(partition))
+          .flatMap(Route::findEvacuation)
+          .filter(departure ->
+              goal != Goal.ABORT && departure.logCluster().equals(getDestination(partition)))
+          .ifPresent(departure -> evacuations.put(partition, departure));
+    }
+    return evacuations;
+  }
+
   private boolean hasReachedGoal(@Nullable Route route) {
     return route != null
         && !isChangingCluster(route)
@@ -132,7 +185,15 @@ public record Switch(
 
   private Switch withGoal(Goal newGoal) {
     return new Switch(
-        id, plan, startTimeMs, newGoal, Pause.NONE, forced, null, goal == newGoal ? result : null);
+        id,
+        plan,
+        startTimeMs,
+        newGoal,
+        Pause.NONE,
+        forced,
+        null,
+        goal == newGoal ? result : null,
+        knownEvacuations);
   }
 
   private void requireState(boolean isAllowed, SwitchAction action) {

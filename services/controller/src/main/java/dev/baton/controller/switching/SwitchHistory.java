@@ -4,11 +4,13 @@ import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Versioned;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.Tables;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -57,18 +59,20 @@ public record SwitchHistory(List<Switch> switches) {
         });
   }
 
-  SwitchHistory appendSwitch(SwitchPlan plan, long startTimeMs) {
+  SwitchHistory appendSwitch(SwitchPlan plan, long startTimeMs, Map<Integer, Route> routes) {
     long id = switches.isEmpty() ? 1 : Long.parseLong(switches.getLast().id()) + 1;
     Switch created =
         new Switch(
-            Long.toString(id),
-            plan,
-            startTimeMs,
-            Switch.Goal.COMPLETE,
-            Switch.Pause.NONE,
-            false,
-            null,
-            null);
+                Long.toString(id),
+                plan,
+                startTimeMs,
+                Switch.Goal.COMPLETE,
+                Switch.Pause.NONE,
+                false,
+                null,
+                null,
+                null)
+            .withKnownEvacuations(routes);
     return new SwitchHistory(
         Stream.concat(
                 switches.stream().skip(switches.size() < MAX_SWITCH_COUNT ? 0 : 1),

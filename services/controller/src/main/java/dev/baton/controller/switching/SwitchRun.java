@@ -1,10 +1,13 @@
 package dev.baton.controller.switching;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.Messages;
 import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.route.Departure;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.Route;
 import dev.baton.logclient.protocol.HandoffCommand;
@@ -39,11 +42,13 @@ final class SwitchRun {
   private final EventLoop loop;
   private final SwitchStore store;
   private final HandoffSender sender;
+  private final FeatureGate features;
   private final Switch initial;
   private final HealthGate gate;
   private final WaveScheduler waves;
   private boolean isGateOpen = true;
   private long gateChangeTimeMs;
+  private long checksPassedTimeMs;
   private int remainingCount;
   private long progressTimeMs;
   private long reasonTimeMs;
@@ -52,11 +57,13 @@ final class SwitchRun {
       EventLoop loop,
       SwitchStore store,
       HandoffSender sender,
+      FeatureGate features,
       Switch initial,
       ClusterSnapshot snapshot) {
     this.loop = loop;
     this.store = store;
     this.sender = sender;
+    this.features = features;
     this.initial = initial;
     this.gate = new HealthGate(initial.plan());
     this.waves =
@@ -65,6 +72,7 @@ final class SwitchRun {
             initial,
             !initial.plan().listMovedPartitions(snapshot.settings(), snapshot.routes()).isEmpty());
     this.gateChangeTimeMs = loop.monotonicMs();
+    this.checksPassedTimeMs = loop.monotonicMs();
     this.reasonTimeMs = loop.monotonicMs();
     LOG.info(
         "Driving switch {} to {} with goal {}",
@@ -84,6 +92,13 @@ final class SwitchRun {
     if (remaining.isEmpty()) {
       return store.maybeFinishSwitch(history, current);
     }
+    Departure evacuation = current.findNewEvacuation(snapshot.routes()).orElse(null);
+    if (evacuation != null) {
+      String reason =
+          "partitions were evacuated from %s: %s"
+              .formatted(evacuation.logCluster(), evacuation.evacuationReason());
+      return storeReason(history, current.withPause(Switch.Pause.CLUSTER_FAILURE, reason));
+    }
     Optional<String> violation =
         current.goal() == Switch.Goal.COMPLETE && !current.forced()
             ? gate.findViolation(snapshot)
@@ -97,6 +112,12 @@ final class SwitchRun {
       progressTimeMs = loop.monotonicMs();
     }
     long gateAgeMs = loop.monotonicMs() - gateChangeTimeMs;
+    if (violation.isEmpty() || gate.findFailedCheck(snapshot).isEmpty()) {
+      checksPassedTimeMs = loop.monotonicMs();
+    } else if (loop.monotonicMs() - checksPassedTimeMs >= PAUSE_DELAY_MS
+        && features.isEnabled(Feature.EVACUATION)) {
+      return storeReason(history, current.withPause(Switch.Pause.CLUSTER_FAILURE, violation.get()));
+    }
     if (violation.isPresent()) {
       return gateAgeMs >= PAUSE_DELAY_MS
               && needsUpdate(current, Switch.Pause.AUTOMATIC, violation.get())

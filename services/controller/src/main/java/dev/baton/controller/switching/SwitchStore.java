@@ -43,7 +43,7 @@ public final class SwitchStore {
         .thenCompose(history ->
             checkDestinations(Set.of(request.target()))
                 .thenCompose(_ -> planSwitch(history.value(), request)))
-        .thenApply(plan -> plan.listDataPartitions(settings));
+        .thenApply(updated -> updated.switches().getLast().plan().listDataPartitions(settings));
   }
 
   /** Stores a new running switch, and returns its ID. */
@@ -53,14 +53,11 @@ public final class SwitchStore {
             checkDestinations(Set.of(request.target()))
                 .thenCompose(checks ->
                     planSwitch(history.value(), request)
-                        .thenCompose(plan -> {
-                          SwitchHistory updated =
-                              history.value().appendSwitch(plan, loop.wallClockMs());
-                          return retryOnConflict(
-                              commitHistory(updated, history.version(), checks)
-                                  .thenApply(_ -> updated.switches().getLast().id()),
-                              () -> startSwitch(request));
-                        })));
+                        .thenCompose(updated ->
+                            retryOnConflict(
+                                commitHistory(updated, history.version(), checks)
+                                    .thenApply(_ -> updated.switches().getLast().id()),
+                                () -> startSwitch(request)))));
   }
 
   /** Applies an operator's {@code action} to the switch with {@code id}. */
@@ -81,9 +78,7 @@ public final class SwitchStore {
                       : Set.of())
               .thenCompose(checks ->
                   retryOnConflict(
-                      commitHistory(
-                          history.value().replaceSwitch(updated), history.version(), checks),
-                      () -> applyAction(id, action)));
+                      commitAction(history, updated, checks), () -> applyAction(id, action)));
         });
   }
 
@@ -117,10 +112,13 @@ public final class SwitchStore {
                 : CompletableFuture.completedFuture(history.version()));
   }
 
-  private CompletableFuture<SwitchPlan> planSwitch(SwitchHistory history, SwitchRequest request) {
+  private CompletableFuture<SwitchHistory> planSwitch(
+      SwitchHistory history, SwitchRequest request) {
     history.requireAllFinished();
     return MetadataReads.readRoutes(metadata)
-        .thenApply(routes -> SwitchPlan.of(request, settings, routes));
+        .thenApply(routes ->
+            history.appendSwitch(
+                SwitchPlan.of(request, settings, routes), loop.wallClockMs(), routes));
   }
 
   private CompletableFuture<List<SwitchView>> readViews(
@@ -155,6 +153,16 @@ public final class SwitchStore {
           "log cluster \"" + name + "\" is retired; register it again to use it");
     }
     return Tables.LOG_CLUSTERS.check(name, entry.version());
+  }
+
+  private CompletableFuture<Long> commitAction(
+      Versioned<SwitchHistory> history, Switch updated, List<Change> checks) {
+    return MetadataReads.readRoutes(metadata)
+        .thenCompose(routes ->
+            commitHistory(
+                history.value().replaceSwitch(updated.withKnownEvacuations(routes)),
+                history.version(),
+                checks));
   }
 
   private CompletableFuture<Long> commitHistory(

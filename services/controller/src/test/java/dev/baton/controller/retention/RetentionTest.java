@@ -14,7 +14,9 @@ import dev.baton.controller.switching.SwitchStore;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
 import dev.baton.log.Position;
+import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -192,6 +194,63 @@ class RetentionTest {
   }
 
   @Test
+  void deadClusterIsRetiredOnceACopyCoversTheLaggingConsumer() {
+    commitProgress(List.of(user), 1, 40);
+    evacuateAllPartitions();
+    SegmentId copyId = new SegmentId(0, 1, 99);
+    cluster.getStore("green").createSegment(copyId).join();
+    OrphanCollector collector = new OrphanCollector(cluster.metadata, cluster.getStores());
+    collector.deleteOrphans();
+    for (int partition : PARTITIONS) {
+      Route route = cluster.getEntry(Tables.ROUTES, partition);
+      SegmentCopy copy =
+          new SegmentCopy(
+              new SegmentId(partition, 1, 99), "green", createCheckpoint(1, 50), List.of());
+      cluster.putEntry(
+          Tables.ROUTES, partition, route.withSegment(route.segments().getFirst().withCopy(copy)));
+    }
+    assertThat(retirement.retireLogCluster("blue"))
+        .containsExactly("consumer user:export has not committed past it on partitions 0, 1");
+
+    commitProgress(List.of(user), 1, 60);
+    assertThat(retirement.retireLogCluster("blue")).isEmpty();
+    collector.deleteOrphans();
+    assertThat(cluster.getStore("green").listSegments().join()).contains(copyId);
+    assertThat(cluster.getEntry(Tables.RETENTION, Tables.SINGLETON_KEY).startOf(0))
+        .isEqualTo(createCheckpoint(1, 60));
+  }
+
+  @Test
+  void evacuationDuringARetirementDefeatsIt() {
+    Retirement racing =
+        new Retirement(
+            cluster.metadata,
+            remover,
+            () -> {
+              if (cluster.getEntry(Tables.ROUTES, 0).departure() == null) {
+                cluster.evacuatePartition(0, "green");
+              }
+              return cluster.takeSnapshot();
+            });
+
+    assertThat(racing.retireLogCluster("green"))
+        .containsExactly("it receives the writes of partition 0");
+  }
+
+  @Test
+  void newConsumerStartsAfterAClusterThatStaysDead() {
+    evacuateAllPartitions();
+    trimmer.trimLog();
+    assertThat(cluster.getEntry(Tables.ROUTES, 0).segments()).hasSize(2);
+
+    loop.advanceTime(30_000);
+    trimmer.trimLog();
+    assertThat(user.registerPartitions(PARTITIONS).join().partitions().get(0).checkpoint())
+        .isEqualTo(createCheckpoint(2, 0));
+    assertThat(cluster.getEntry(Tables.ROUTES, 0).findEvacuation()).isPresent();
+  }
+
+  @Test
   void unfinishedSwitchBlocksTheRetirementOfItsTarget() {
     new SwitchStore(cluster.metadata, cluster.settings, loop)
         .startSwitch(new SwitchRequest("green", null, null, 0, false))
@@ -244,6 +303,13 @@ class RetentionTest {
         route ->
             new PartitionStatus.Writing(
                 route.partition(), createCheckpoint(epoch, 100), new Position(epoch, offset), 0));
+  }
+
+  private void evacuateAllPartitions() {
+    PARTITIONS.forEach(partition -> cluster.evacuatePartition(partition, "green"));
+    cluster.failLogCluster("blue");
+    commitProgress(consumers, 2, 5);
+    reportRecoveryStart(2, 0);
   }
 
   private void moveAllPartitions(String logCluster) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.ManualEventLoop;
 import dev.baton.common.UnavailableException;
@@ -42,6 +43,7 @@ class SwitchDriverTest {
   private final Set<String> stalledReplicas = new HashSet<>();
   private final Set<Integer> failingPartitions = new HashSet<>();
   private boolean isLeader = true;
+  private int featureLevel = FeatureGate.SUPPORTED_LEVEL;
 
   @BeforeEach
   void startDriver() {
@@ -51,6 +53,7 @@ class SwitchDriverTest {
             () -> SwitchHistory.readFrom(cluster.metadata).join(),
             this::takeSnapshot,
             (_, command) -> runHandoff(command),
+            () -> featureLevel,
             () -> isLeader)
         .start();
   }
@@ -80,7 +83,42 @@ class SwitchDriverTest {
   }
 
   @Test
-  void pausesWhileTheTargetFailsACheck() {
+  void targetThatFailsACheckPausesUntilTheOperatorResumes() {
+    String id = startSwitch(null, null, 0);
+    cluster.failLogCluster("green");
+    assertThat(advanceAndRead(id, 10_000).reason()).contains("reachability");
+
+    cluster.health.clear();
+    assertThat(advanceAndRead(id, 60_000).state()).isEqualTo(SwitchState.PAUSED);
+    applyAction(id, SwitchAction.RESUME);
+    assertThat(advanceAndRead(id, 10_000).state()).isEqualTo(SwitchState.COMPLETED);
+  }
+
+  @Test
+  void eachEvacuationPausesEvenAForcedSwitchAndResumeMovesThePartitionAgain() {
+    String id = startSwitch(null, 1, 1_000);
+    applyAction(id, SwitchAction.FORCE);
+    for (int round = 0; round < 2; round++) {
+      loop.advanceTime(3_000);
+      cluster.evacuatePartition(0, "blue");
+
+      assertThat(advanceAndRead(id, 60_000))
+          .returns(SwitchState.PAUSED, SwitchView::state)
+          .returns("partitions were evacuated from green: no quorum", SwitchView::reason);
+      assertThat(cluster.getEntry(Tables.ROUTES, 0).currentSegment().logCluster())
+          .isEqualTo("blue");
+      applyAction(id, SwitchAction.RESUME);
+    }
+    assertThat(advanceAndRead(id, 100_000).state()).isEqualTo(SwitchState.COMPLETED);
+
+    cluster.evacuatePartition(0, "blue");
+    assertThat(advanceAndRead(startSwitch(null, null, 0), 5_000).state())
+        .isEqualTo(SwitchState.COMPLETED);
+  }
+
+  @Test
+  void pausesWhileTheTargetFailsACheckAtFeatureLevelOne() {
+    featureLevel = FeatureGate.INITIAL_LEVEL;
     assertPausesAndResumes(
         "free space",
         () ->

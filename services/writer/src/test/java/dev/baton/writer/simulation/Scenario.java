@@ -10,6 +10,7 @@ import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.SimulatedNetwork;
 import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
@@ -95,6 +96,34 @@ final class Scenario {
 
   void moveTo(String logCluster) {
     awaitResult(cluster.sendHandoff(PARTITION, logCluster, List.of()));
+  }
+
+  void setFault(String logCluster, SimulatedLogCluster.Fault fault) {
+    cluster.getLogCluster(logCluster).setFault(fault);
+  }
+
+  void waitUntilOn(String logCluster) {
+    waitUntil(() -> getSegment().logCluster().equals(logCluster));
+  }
+
+  void stopCommits() {
+    workload.consumers().forEach(consumer -> consumer.setCommitProbability(0));
+  }
+
+  void resumeCommits() {
+    workload.consumers().forEach(consumer -> consumer.setCommitProbability(1));
+  }
+
+  /** Stops the producers, and sends every batch again until it is acked. */
+  void resendAllBatches() {
+    workload.stopProducers();
+    for (History.Submission submission : history.submissions()) {
+      waitUntil(() ->
+          awaitResult(
+              history
+                  .resendBatch(getLog("reader-0"), submission)
+                  .handle((_, failure) -> failure == null)));
+    }
   }
 
   /** Runs {@code action} at the moment when a successor is first recorded as pending. */

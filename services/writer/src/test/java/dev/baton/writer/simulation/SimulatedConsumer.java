@@ -4,6 +4,11 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Map;
 
 /**
  * An exactly-once consumer of one partition. It commits its output and its checkpoint together, at
@@ -19,6 +24,7 @@ final class SimulatedConsumer {
   private SimulatedCluster.Node node;
   private Progress committed = new Progress(Checkpoint.START, 0);
   private Progress applied = committed;
+  private double commitProbability = 0.5;
   private long freshAsOfMs = ReadResult.NEVER_FRESH;
 
   SimulatedConsumer(SimulatedCluster cluster, History history, String nodeName, int partition) {
@@ -26,6 +32,7 @@ final class SimulatedConsumer {
     this.history = history;
     this.nodeName = nodeName;
     this.partition = partition;
+    publishProgress();
     resumeAfterRestart();
   }
 
@@ -54,6 +61,19 @@ final class SimulatedConsumer {
     }
   }
 
+  void setCommitProbability(double probability) {
+    commitProbability = probability;
+  }
+
+  private void publishProgress() {
+    ConsumerProgress progress =
+        new ConsumerProgress(
+            ConsumerProgress.Kind.USER,
+            nodeName + "-" + partition,
+            Map.of(partition, new PartitionProgress(committed.checkpoint(), List.of())));
+    cluster.putEntry(Tables.CONSUMERS, progress.key(), progress);
+  }
+
   private void openCursor() {
     applied = committed;
     readNext(node.log().openCursor(partition, committed.checkpoint()));
@@ -78,8 +98,9 @@ final class SimulatedConsumer {
         new Progress(
             result.checkpoint(),
             history.recordRead(partition, applied.batchCount(), result, resultFreshAsOfMs));
-    if (simulation.drawBoolean(0.5)) {
+    if (simulation.drawBoolean(commitProbability)) {
       committed = applied;
+      publishProgress();
     }
     if (simulation.drawBoolean(result.boundaries().isEmpty() ? 0.02 : 0.3)) {
       cursor.close();

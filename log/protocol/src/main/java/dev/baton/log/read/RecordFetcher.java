@@ -1,0 +1,199 @@
+package dev.baton.log.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.UnavailableException;
+import dev.baton.log.LogMismatchException;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
+import dev.baton.log.route.SegmentState;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentReader;
+import dev.baton.log.segment.SegmentRecord;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one reader's records from whichever source has them. All sources agree below a confirmed
+ * end, so the first reply counts. Confined to the readers' loop.
+ */
+final class RecordFetcher {
+  private static final long HEDGE_DELAY_MS = 1_000;
+
+  private enum Source {
+    LOG_CLUSTER,
+    COPY,
+    WRITER
+  }
+
+  private final ReaderContext context;
+  private final SegmentChain chain;
+  private final int maxBytes;
+  private @Nullable Fetch latest;
+
+  /** The ended segment whose last read another source answered before its log cluster. */
+  private @Nullable SegmentId bypassedSegment;
+
+  RecordFetcher(ReaderContext context, SegmentChain chain, int maxBytes) {
+    this.context = context;
+    this.chain = chain;
+    this.maxBytes = maxBytes;
+  }
+
+  CompletableFuture<List<SegmentRecord>> fetchRecords(
+      Segment segment, long fromOffset, long endOffset, boolean isCatchingUp) {
+    Fetch fetch = new Fetch(segment, fromOffset, endOffset, isCatchingUp);
+    latest = fetch;
+    fetch.tryNextSource();
+    return fetch.result;
+  }
+
+  /** Also asks the next source if the fetch in progress is slow. */
+  void hedgeIfSlow() {
+    if (latest != null && context.loop().monotonicMs() - latest.lastStartMs >= HEDGE_DELAY_MS) {
+      latest.tryNextSource();
+    }
+  }
+
+  private final class Fetch {
+    final CompletableFuture<List<SegmentRecord>> result = new CompletableFuture<>();
+    long lastStartMs;
+    private final Segment segment;
+    private final long fromOffset;
+    private final long endOffset;
+    private final boolean isCatchingUp;
+    private final Deque<Source> untried = new ArrayDeque<>();
+    private final Set<Source> inFlight = EnumSet.noneOf(Source.class);
+    private final Map<Source, String> failures = new TreeMap<>();
+
+    Fetch(Segment segment, long fromOffset, long endOffset, boolean isCatchingUp) {
+      this.segment = segment;
+      this.fromOffset = fromOffset;
+      this.endOffset = endOffset;
+      this.isCatchingUp = isCatchingUp;
+    }
+
+    void tryNextSource() {
+      if (untried.isEmpty()) {
+        enqueueSources();
+      }
+      Source source = untried.poll();
+      if (source != null) {
+        inFlight.add(source);
+        lastStartMs = context.loop().monotonicMs();
+        context
+            .loop()
+            .onCompletion(
+                readFrom(source),
+                records -> acceptRecords(source, records),
+                failure -> handleFailure(source, failure));
+      }
+    }
+
+    private boolean hasClusterFailed() {
+      return segment.state() instanceof SegmentState.Evacuated || segment.copy() != null;
+    }
+
+    private void enqueueSources() {
+      if (segment.copy() != null && segment.copy().containsOffset(fromOffset)) {
+        untried.add(Source.COPY);
+      }
+      untried.add(Source.WRITER);
+      if (hasClusterFailed() || segment.id().equals(bypassedSegment)) {
+        untried.addLast(Source.LOG_CLUSTER);
+      } else {
+        untried.addFirst(Source.LOG_CLUSTER);
+      }
+      untried.removeAll(inFlight);
+    }
+
+    private CompletableFuture<List<SegmentRecord>> readFrom(Source source) {
+      return switch (source) {
+        case LOG_CLUSTER -> {
+          CompletableFuture<SegmentReader> connection = chain.connectTo(segment);
+          yield scheduleRead(
+              segment.logCluster(),
+              () ->
+                  connection.thenCompose(
+                      reader -> reader.readRecords(fromOffset, endOffset, maxBytes)));
+        }
+        case COPY -> {
+          SegmentCopy copy = requireNonNull(segment.copy());
+          yield scheduleRead(copy.logCluster(), () -> readCopy(copy));
+        }
+        case WRITER ->
+            scheduleRead(
+                "node:" + segment.writer(),
+                () ->
+                    context
+                        .retainedRecords()
+                        .readRecords(segment, fromOffset, endOffset, maxBytes));
+      };
+    }
+
+    private CompletableFuture<List<SegmentRecord>> scheduleRead(
+        String sourceName, Supplier<CompletableFuture<List<SegmentRecord>>> read) {
+      return context
+          .scheduler()
+          .scheduleRead(sourceName, isCatchingUp, () -> result.isDone() ? result : read.get());
+    }
+
+    private CompletableFuture<List<SegmentRecord>> readCopy(SegmentCopy copy) {
+      long offset = copy.getChunk(fromOffset).copyOffset();
+      return context
+          .stores()
+          .useReader(
+              copy.logCluster(),
+              copy.id(),
+              reader -> reader.readRecords(offset, offset + 1, maxBytes))
+          .thenApply(chunks ->
+              ((LogRecord.Copy) RecordCodec.decodeRecord(copy.id(), chunks.getFirst()))
+                  .records().stream().filter(record -> record.offset() >= fromOffset).toList());
+    }
+
+    private void acceptRecords(Source source, List<SegmentRecord> records) {
+      if (result.isDone()) {
+        return;
+      }
+      if (source != Source.LOG_CLUSTER) {
+        // A reader permits one call at a time, and its call may still be outstanding.
+        chain.disconnectBelow(segment.id().epoch() + 1);
+      }
+      bypassedSegment = source != Source.LOG_CLUSTER && segment.end() != null ? segment.id() : null;
+      latest = null;
+      result.complete(records);
+    }
+
+    private void handleFailure(Source source, Throwable failure) {
+      inFlight.remove(source);
+      failures.put(source, String.valueOf(failure.getMessage()));
+      if (result.isDone()) {
+        return;
+      }
+      // A failed cluster may return on empty disks, which says nothing about the reader's
+      // checkpoint.
+      boolean isFinal = failure instanceof LogMismatchException && !hasClusterFailed();
+      if (isFinal || (untried.isEmpty() && inFlight.isEmpty())) {
+        latest = null;
+        result.completeExceptionally(
+            isFinal
+                ? failure
+                : new UnavailableException(
+                    "no source has offset %d of segment %s on log cluster %s: %s"
+                        .formatted(fromOffset, segment.id(), segment.logCluster(), failures)));
+      } else if (!untried.isEmpty()) {
+        tryNextSource();
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.baton.writer;
+
+import dev.baton.common.Feature;
+import dev.baton.common.Versioned;
+import dev.baton.log.route.Departure;
+import dev.baton.log.route.Route;
+import dev.baton.log.segment.Availability;
+import dev.baton.metadata.registry.LogCluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Decides which of a node's partitions leave their log cluster, and for which other. Confined to
+ * the loop.
+ */
+final class EvacuationPolicy {
+  /**
+   * How long the preferred destination's first trial may take before the next one is considered.
+   */
+  private static final long PREFERENCE_TIMEOUT_MS = 1_000;
+
+  private final SupervisorContext host;
+  private final Map<String, ClusterFailureDetector> detectors = new TreeMap<>();
+  private List<String> clustersWithoutQuorum = List.of();
+
+  EvacuationPolicy(SupervisorContext host) {
+    this.host = host;
+  }
+
+  ClusterFailureDetector getDetector(String logCluster) {
+    return detectors.computeIfAbsent(logCluster, _ -> new ClusterFailureDetector(host, logCluster));
+  }
+
+  /**
+   * Returns whether a takeover would fail, and only compete with evacuations for the metadata
+   * store.
+   */
+  boolean isTakeoverFutile(int partition) {
+    return !clustersWithoutQuorum.isEmpty()
+        && findRoute(partition)
+            .filter(route -> clustersWithoutQuorum.contains(route.currentSegment().logCluster()))
+            .isPresent();
+  }
+
+  /** Starts the evacuations that are due, after this node has run for {@code runningMs} more. */
+  void startEvacuations(List<PartitionAgent> agents, long runningMs) {
+    if (!host.features().isEnabled(Feature.EVACUATION)) {
+      return;
+    }
+    clustersWithoutQuorum =
+        detectors.entrySet().stream()
+            .filter(entry -> entry.getValue().probe().getAvailability() == Availability.NO_QUORUM)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<String, List<PartitionEvacuator>> evacuatorsByCluster = new HashMap<>();
+    for (PartitionAgent agent : agents) {
+      agent
+          .evacuator()
+          .findLogCluster()
+          .ifPresent(name ->
+              evacuatorsByCluster
+                  .computeIfAbsent(name, _ -> new ArrayList<>())
+                  .add(agent.evacuator()));
+    }
+    List<LogCluster> logClusters = host.logClusters().listValues();
+    for (LogCluster source : logClusters) {
+      List<String> destinations =
+          logClusters.stream()
+              .filter(other -> other.acceptsEvacuations() && !other.name().equals(source.name()))
+              .map(LogCluster::name)
+              .toList();
+      if (!destinations.isEmpty()) {
+        checkCluster(
+            getDetector(source.name()),
+            evacuatorsByCluster.getOrDefault(source.name(), List.of()),
+            destinations,
+            runningMs);
+      }
+    }
+  }
+
+  private void checkCluster(
+      ClusterFailureDetector detector,
+      List<PartitionEvacuator> evacuators,
+      List<String> destinations,
+      long runningMs) {
+    detector.recordStalls(
+        evacuators.stream().map(PartitionEvacuator::measureStallMs).toList(), runningMs);
+    if (detector.isSuspected()) {
+      destinations.forEach(name -> getDetector(name).probe().refreshTrial());
+    }
+    ClusterFailure failure = detector.findFailure().orElse(null);
+    if (failure == null) {
+      return;
+    }
+    for (PartitionEvacuator evacuator : evacuators) {
+      if (evacuator.canStartAttempt() && evacuator.measureStallMs() >= failure.minStallMs) {
+        chooseDestination(evacuator.partition(), failure, destinations)
+            .ifPresent(destination -> evacuator.startAttempt(destination, failure.reason));
+      }
+    }
+  }
+
+  /**
+   * Prefers the cluster that the partition last left. Slowness never returns it to one that it
+   * evacuated, because an undersized cluster is fast once it is empty.
+   */
+  private Optional<String> chooseDestination(
+      int partition, ClusterFailure failure, List<String> destinations) {
+    List<String> candidates = new ArrayList<>(destinations);
+    Departure departure = findRoute(partition).map(Route::departure).orElse(null);
+    if (departure != null
+        && candidates.remove(departure.logCluster())
+        && (failure != ClusterFailure.SLOW || departure.evacuationReason() == null)) {
+      candidates.addFirst(departure.logCluster());
+    }
+    for (String name : candidates) {
+      ClusterFailureDetector detector = getDetector(name);
+      ClusterProbe probe = detector.probe();
+      if (probe.hasPassedTrialWithin(failure.maxTrialMs) && detector.findFailure().isEmpty()) {
+        return Optional.of(name);
+      }
+      if (!probe.hasTrialResult() && probe.measureTrialMs() < PREFERENCE_TIMEOUT_MS) {
+        break;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Route> findRoute(int partition) {
+    return host.writers().routes().getCachedRoute(partition).map(Versioned::value);
+  }
+}

@@ -1,0 +1,268 @@
+package dev.baton.writer.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.Checkpoint;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.ReadResult;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.simulation.SimulatedLogCluster.Fault;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.log.write.WriterLimits;
+import dev.baton.metadata.SimulatedMetadata;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Leaving a failed log cluster. Durations are in virtual time. */
+class EvacuationTest {
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN", "MUTE", "FULL", "SLOW"})
+  void writerAndReadersLeaveAFailedClusterAndDoNotReturn(Fault fault) {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 100);
+      scenario.simulation.advanceTime(1_000);
+      scenario.setFault("blue", fault);
+      scenario.simulation.advanceTime(6_000);
+
+      assertThat(scenario.workload.consumers())
+          .allMatch(consumer -> scenario.simulation.nowMs() - consumer.freshAsOfMs() < 2_000);
+      assertThat(scenario.measureMaxAckLatencyMs())
+          .isLessThan(fault == Fault.FULL || fault == Fault.SLOW ? 4_000 : 2_500);
+      scenario.setFault("blue", Fault.NONE);
+      scenario.simulation.advanceTime(20_000);
+      assertThat(scenario.getRoute().segments())
+          .map(Segment::logCluster)
+          .containsExactly("blue", "green");
+      scenario.resendAllBatches();
+    });
+  }
+
+  @Test
+  void failoverOfOneZoneCausesNoEvacuation() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 200);
+      scenario.setFault("blue", Fault.FAILOVER);
+      scenario.simulation.advanceTime(10_000);
+      scenario.setFault("blue", Fault.NONE);
+      scenario.simulation.advanceTime(10_000);
+
+      assertThat(scenario.getRoute().segments()).map(Segment::logCluster).containsOnly("blue");
+    });
+  }
+
+  @Test
+  void failoverThatNeverEndsCausesAnEvacuation() {
+    Scenario.runScript(scenario -> {
+      scenario.setFault("blue", Fault.FAILOVER);
+      scenario.waitUntilOn("green");
+
+      assertThat(scenario.getRoute().departure().evacuationReason()).contains("not recovered");
+    });
+  }
+
+  @Test
+  void writerWithABadLinkIsReplacedOnTheSameCluster() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 200);
+      scenario.network.cutLink("ingest-0", "blue");
+      scenario.simulation.advanceTime(30_000);
+
+      assertThat(scenario.getRoute().segments()).map(Segment::logCluster).containsOnly("blue");
+      assertThat(scenario.getSegment().writer()).isNotEqualTo("ingest-0");
+    });
+  }
+
+  @Test
+  void partitionWaitsIfTheOtherClusterIsNoFallback() {
+    Scenario.runScript(scenario -> {
+      scenario.cluster.putEntry(
+          Tables.LOG_CLUSTERS,
+          "green",
+          new LogCluster("green", "simulated", "green:1", Map.of(), false, false));
+      assertWaitsForBlue(scenario);
+    });
+  }
+
+  @Test
+  void featureLevelOneStoresNoNewField() {
+    Scenario.runScript(scenario -> {
+      scenario.cluster.putEntry(
+          Tables.SETTINGS,
+          Tables.SINGLETON_KEY,
+          new ClusterSettings("simulated", 1, 0, "blue", null));
+      scenario.simulation.advanceTime(100);
+      scenario.moveTo("green");
+      scenario.moveTo("blue");
+
+      assertWaitsForBlue(scenario);
+      assertThat(scenario.getRoute().departure()).isNull();
+    });
+  }
+
+  @Test
+  void storedMarkerThatWasNeverConfirmedDoesNotCount() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 60);
+      scenario.runOnPending(() -> scenario.setFault("blue", Fault.MUTE));
+      scenario.cluster.sendHandoff(Scenario.PARTITION, "green", List.of());
+      scenario.waitUntilOn("green");
+      scenario.setFault("blue", Fault.NONE);
+
+      assertThat(scenario.getRoute().segments())
+          .map(segment -> segment.id().epoch())
+          .containsExactly(1, 3);
+      scenario.resendAllBatches();
+    });
+  }
+
+  @Test
+  void partitionReturnsFromATargetThatFailsRightAfterTheMarker() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 60);
+      scenario.moveTo("green");
+      scenario.setFault("green", Fault.DEAD);
+      scenario.waitUntilOn("blue");
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(2_500);
+    });
+  }
+
+  @Test
+  void readersFinishASealedSegmentOfAFailedSource() {
+    Scenario.runScript(scenario -> {
+      scenario.stopCommits();
+      scenario.appendBatch("ingest-1");
+      scenario.moveTo("green");
+      scenario.setFault("blue", Fault.FROZEN);
+
+      assertThat(scenario.readToTail(Checkpoint.START)).flatMap(ReadResult::batches).hasSize(1);
+      scenario.waitUntil(() -> scenario.getRoute().segments().getFirst().copy() != null);
+      scenario.resumeCommits();
+    });
+  }
+
+  @Test
+  void readerThatRestartsGetsWhatItHadReadButNotCommitted() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 200);
+      scenario.stopCommits();
+      scenario.simulation.advanceTime(10_000);
+      scenario.setFault("blue", Fault.DEAD);
+      scenario.waitUntilOn("green");
+      Workload.READER_NAMES.forEach(scenario.workload::restartNode);
+      scenario.resumeCommits();
+    });
+  }
+
+  @Test
+  void everyNodeMayRestartOnceTheLaggingConsumersRecordsAreCopied() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(scenario.cluster.ingestNames(), 200);
+      scenario.simulation.advanceTime(5_000);
+      scenario.stopCommits();
+      scenario.simulation.advanceTime(5_000);
+      scenario.setFault("blue", Fault.DEAD);
+      scenario.waitUntil(() -> scenario.getRoute().segments().getFirst().copy() != null);
+
+      assertThat(scenario.getRoute().segments().getFirst().copy().start().sequence()).isPositive();
+      scenario.cluster.listNodeNames().forEach(scenario.workload::restartNode);
+      scenario.resumeCommits();
+      scenario.resendAllBatches();
+    });
+  }
+
+  @Test
+  void readerBehindTheWritersMemoryWaitsForTheCluster() {
+    Scenario scenario =
+        new Scenario(
+            new Simulation(1), new WriterLimits(1_024, 16_384, 1_500, 600_000, 10_000, 8_000));
+    for (int index = 0; index < 100; index++) {
+      scenario.appendBatch("ingest-1");
+    }
+    scenario.setFault("blue", Fault.DEAD);
+    scenario.waitUntilOn("green");
+
+    try (PartitionCursor cursor =
+        scenario.getLog("reader-0").openCursor(Scenario.PARTITION, Checkpoint.START)) {
+      for (int index = 0; index < 20; index++) {
+        assertThat(scenario.awaitResult(cursor.readNext()).checkpoint())
+            .isEqualTo(Checkpoint.START);
+      }
+    }
+    scenario.setFault("blue", Fault.NONE);
+    assertThat(scenario.readToTail(Checkpoint.START)).flatMap(ReadResult::batches).hasSize(100);
+  }
+
+  @Test
+  void warmStandbyTakesOverRightAfterAnEvacuation() {
+    Scenario.runScript(scenario -> {
+      scenario.appendBatch("ingest-1");
+      scenario.setFault("blue", Fault.DEAD);
+      scenario.waitUntilOn("green");
+      scenario.simulation.advanceTime(500);
+      scenario.getProcess("ingest-0").crash();
+
+      scenario.resendAllBatches();
+      assertThat(scenario.getSegment().writer()).isEqualTo("ingest-1");
+      scenario.setFault("blue", Fault.NONE);
+    });
+  }
+
+  /**
+   * The cluster stores appends that it never confirms, and returns when the writer has stopped. The
+   * writer's commit is delayed, so a takeover fences the segment and either of them may win.
+   */
+  @Test
+  void evacuationRacesWithATakeoverOnAClusterThatReturns() {
+    Set<String> finalClusters = ConcurrentHashMap.newKeySet();
+    Simulation.runSeeds(
+        300,
+        simulation -> {
+          Scenario scenario = new Scenario(simulation, SimulatedCluster.SMALL_LIMITS);
+          scenario.workload.startProducers(scenario.cluster.ingestNames(), 60);
+          scenario.setFault("blue", simulation.drawElement(List.of(Fault.MUTE, Fault.FROZEN)));
+          SegmentStore green = scenario.cluster.getLogCluster("green").store();
+          while (green.listSegments().join().stream().allMatch(id -> id.partition() < 0)
+              && simulation.nowMs() < 30_000) {
+            simulation.advanceTime(1);
+          }
+          scenario.network.stallLink(
+              "ingest-0", SimulatedMetadata.HOST, simulation.random().nextLong(4_000));
+          simulation.advanceTime(simulation.random().nextLong(30));
+          scenario.setFault("blue", Fault.NONE);
+          SegmentStore blue = scenario.cluster.getLogCluster("blue").store();
+          for (int elapsedMs = 0;
+              elapsedMs < 4_000
+                  && blue.listSegments().join().stream().allMatch(id -> id.epoch() == 1);
+              elapsedMs++) {
+            simulation.advanceTime(1);
+          }
+          scenario.network.stallLink(
+              "ingest-1", SimulatedMetadata.HOST, simulation.random().nextLong(2_000));
+          simulation.advanceTime(6_000);
+          finalClusters.add(scenario.getSegment().logCluster());
+
+          scenario.getProcess("ingest-0").crash();
+          scenario.resendAllBatches();
+          scenario.workload.finishAndCheck();
+        });
+
+    assertThat(finalClusters).containsExactlyInAnyOrder("blue", "green");
+  }
+
+  private static void assertWaitsForBlue(Scenario scenario) {
+    scenario.setFault("blue", Fault.DEAD);
+    scenario.simulation.advanceTime(30_000);
+    assertThat(scenario.getSegment().logCluster()).isEqualTo("blue");
+    scenario.setFault("blue", Fault.NONE);
+  }
+}
