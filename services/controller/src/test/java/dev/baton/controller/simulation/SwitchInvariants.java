@@ -45,7 +45,8 @@ final class SwitchInvariants {
   private void checkRouteChange(String key) {
     Route route = routes.getValue(key).orElseThrow();
     Route previous = Objects.requireNonNullElse(previousRoutes.put(key, route), route);
-    if (!route.currentSegment().logCluster().equals(previous.currentSegment().logCluster())) {
+    if (!route.currentSegment().logCluster().equals(previous.currentSegment().logCluster())
+        && route.findEvacuation().isEmpty()) {
       checkInvariant("NothingMovesAfterTheSwitchHasFinished", !listUnfinishedSwitches().isEmpty());
     }
     if (isLeavingCluster(route) && !route.pendingSegment().equals(previous.pendingSegment())) {

@@ -2,7 +2,6 @@ package dev.baton.controller.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.controller.switching.Switch;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.writer.simulation.FaultInjector;
 import dev.baton.writer.simulation.SimulatedCluster;
@@ -66,10 +65,10 @@ class SwitchSimulationTest {
     controllers.stopFaults();
     operator.stop();
     workload.awaitInvariant(
-        "SwitchFinishesUnlessAnOperatorPausedIt",
+        "SwitchFinishesUnlessItAwaitsAnOperator",
         () ->
             invariants.listUnfinishedSwitches().stream()
-                .allMatch(current -> current.pause() == Switch.Pause.OPERATOR));
+                .allMatch(current -> current.pause().needsOperator()));
     // The final probes must not be sent from a crashed process.
     workload.awaitInvariant(
         "CrashedNodesRestart",

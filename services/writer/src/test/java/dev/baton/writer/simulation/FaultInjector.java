@@ -1,6 +1,7 @@
 package dev.baton.writer.simulation;
 
 import dev.baton.log.route.Route;
+import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.SimulatedNetwork;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
@@ -32,6 +33,7 @@ public final class FaultInjector {
                 this::cutOneLink,
                 this::isolateHost,
                 this::shiftClock,
+                this::failLogCluster,
                 () -> cutTemporarily(SimulatedMetadata.WATCH_HOST, drawNode()))
             .filter(_ -> simulation.drawBoolean(0.6))
             .toList();
@@ -49,6 +51,8 @@ public final class FaultInjector {
   public void stop() {
     isStopped = true;
     network.setFaultRate(0);
+    SimulatedCluster.LOG_CLUSTERS.forEach(
+        name -> cluster.getLogCluster(name).setFault(SimulatedLogCluster.Fault.NONE));
     network.healLinks();
   }
 
@@ -81,6 +85,7 @@ public final class FaultInjector {
             List.of(
                 () -> crashNode(writer),
                 () -> pauseNode(writer),
+                this::failLogCluster,
                 () -> cutTemporarily(simulation.drawElement(SimulatedCluster.LOG_CLUSTERS), writer),
                 () -> cutTemporarily(writer, simulation.drawElement(SimulatedCluster.LOG_CLUSTERS)),
                 () -> cutTemporarily(writer, SimulatedMetadata.HOST)));
@@ -90,6 +95,17 @@ public final class FaultInjector {
         fault.run();
       }
     });
+  }
+
+  /**
+   * Many of these faults end just when the writers leave, so that takeovers race with evacuations.
+   */
+  private void failLogCluster() {
+    SimulatedLogCluster logCluster =
+        cluster.getLogCluster(simulation.drawElement(SimulatedCluster.LOG_CLUSTERS));
+    logCluster.setFault(simulation.drawElement(List.of(SimulatedLogCluster.Fault.values())));
+    simulation.schedule(
+        500 + drawDurationMs(), () -> logCluster.setFault(SimulatedLogCluster.Fault.NONE));
   }
 
   private void crashNode(String name) {

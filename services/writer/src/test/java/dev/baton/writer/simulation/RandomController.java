@@ -6,6 +6,7 @@ import dev.baton.log.Position;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.LogCluster;
@@ -144,8 +145,11 @@ final class RandomController {
     boolean staysOnCluster =
         last.logCluster().equals(route.segments().get(route.segments().size() - 2).logCluster());
     simulation.checkInvariant(
-        "OnlyTheCurrentSwitchMovesPartitions",
-        staysOnCluster || (last.isPending() && last.logCluster().equals(target)),
+        "OnlyTheCurrentSwitchOrAnEvacuationMovesPartitions",
+        staysOnCluster
+            || route.segments().get(route.segments().size() - 2).state()
+                instanceof SegmentState.Evacuated
+            || (last.isPending() && last.logCluster().equals(target)),
         detail);
   }
 

@@ -269,7 +269,7 @@ class TakeoverTest {
   }
 
   @Test
-  void readerWithoutWriterReadsFromTheLogButGainsNoFreshness() {
+  void readerWithoutWriterTakesNoEndFromTheLog() {
     Scenario.runScript(scenario -> {
       scenario.network.cutLink("reader-0", "ingest-0");
       scenario.appendBatch("ingest-1");
@@ -277,7 +277,7 @@ class TakeoverTest {
           scenario.getLog("reader-0").openCursor(Scenario.PARTITION, Checkpoint.START);
       List<ReadResult> results =
           IntStream.range(0, 10).mapToObj(_ -> scenario.awaitResult(cursor.readNext())).toList();
-      assertThat(results).flatMap(ReadResult::batches).hasSize(1);
+      assertThat(results).flatMap(ReadResult::batches).isEmpty();
       assertThat(results.getLast().freshAsOfMs()).isEqualTo(ReadResult.NEVER_FRESH);
     });
   }
