@@ -1,10 +1,6 @@
 package dev.baton.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import java.io.IOException;
@@ -12,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +17,6 @@ import picocli.CommandLine.Option;
 /** The options from which {@code baton query} builds a query specification. */
 final class QueryOptions {
   private static final Pattern CALCULATION = Pattern.compile("(\\w+)(?:\\((.*)\\))?");
-  private static final Pattern FILTER =
-      Pattern.compile("([^\\s=!<>]+)(?:\\s*(!=|[<>]=?|=(?!=))|\\s+([A-Za-z-]+))\\s*(.*)");
 
   @Option(
       names = "--spec",
@@ -40,7 +33,7 @@ final class QueryOptions {
   @Option(
       names = "--where",
       paramLabel = "'FIELD OP VALUE'",
-      description = "A filter; repeatable. VALUE is JSON, or else plain text.")
+      description = "A filter; repeatable. VALUE is plain or quoted text, or a JSON array for in.")
   private List<String> filters = new ArrayList<>();
 
   @Option(
@@ -68,7 +61,7 @@ final class QueryOptions {
   ObjectNode buildSpec() {
     ObjectNode spec = specFile == null ? Json.MAPPER.createObjectNode() : readSpec(specFile);
     calculations.forEach(text -> spec.withArray("calculations").add(parseCalculation(text)));
-    filters.forEach(text -> spec.withArray("filters").add(parseFilter(text)));
+    filters.forEach(text -> spec.withArray("filters").add(FilterExpressions.parseFilter(text)));
     breakdowns.forEach(field -> spec.withArray("breakdowns").add(field.strip()));
     Optional.ofNullable(timeRange).ifPresent(value -> spec.put("time_range", value));
     Optional.ofNullable(granularity).ifPresent(value -> spec.put("granularity", value));
@@ -96,29 +89,5 @@ final class QueryOptions {
     return matcher.group(2) == null
         ? calculation
         : calculation.put("column", matcher.group(2).strip());
-  }
-
-  private static ObjectNode parseFilter(String text) {
-    Matcher matcher = FILTER.matcher(text.strip());
-    if (!matcher.matches()) {
-      throw new InvalidInputException(
-          "--where \""
-              + text
-              + "\" must look like 'status >= 500', 'name = GET' or 'error exists'");
-    }
-    ObjectNode filter =
-        Json.MAPPER
-            .createObjectNode()
-            .put("column", matcher.group(1))
-            .put("op", Objects.requireNonNullElse(matcher.group(2), matcher.group(3)));
-    return matcher.group(4).isEmpty() ? filter : filter.set("value", parseValue(matcher.group(4)));
-  }
-
-  private static JsonNode parseValue(String text) {
-    try {
-      return Json.parse(text.getBytes(UTF_8), JsonNode.class);
-    } catch (InvalidInputException _) {
-      return TextNode.valueOf(text.replaceFirst("^'(.*)'$", "$1"));
-    }
   }
 }

@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class QueryOptionsTest {
@@ -51,11 +54,47 @@ final class QueryOptionsTest {
         .isEqualTo("{\"breakdowns\":[\"a\",\"b\"]}");
   }
 
-  @Test
-  void rejectsMalformedFilterByValue() {
-    assertThatThrownBy(() -> buildSpec("--where", "status == 500"))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "status == 500",
+        "status <> 500",
+        "status => 500",
+        "route =~ /x",
+        "route !~ /x",
+        "a >= 500 AND b = x",
+        "a = 'x' or b = 'y'",
+        "a = \"x\" && b = 1",
+        "a=1,b=2",
+        "a exists AND b = x",
+        "duration_ms > 5ms",
+        "bytes > 1,000",
+        "a = 'x",
+        "a in (1, 2)"
+      })
+  void rejectsMalformedFilterByValue(String filter) {
+    assertThatThrownBy(() -> buildSpec("--where", filter))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("status == 500");
+        .hasMessageContaining(filter);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          version = 1.10 | "1.10"
+          commit = 12e3 | "12e3"
+          version in [1.10, 2, "x"] | ["1.10",2,"x"]
+          ratio > .5 | 0.5
+          day > 2027-01-08 | "2027-01-08"
+          name = GET /a?b=c | "GET /a?b=c"
+          title = 'this and that' | "this and that"
+          error = true | true
+          """)
+  void keepsTheMeaningOfAValue(String filter, String expected) {
+    assertThat(FilterExpressions.parseFilter(filter).get("value")).hasToString(expected);
   }
 
   private static String buildSpec(String... arguments) {
