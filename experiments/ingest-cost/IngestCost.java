@@ -129,9 +129,8 @@ long encodeBody(Shape shape, Compression compression, byte[] body) {
         case EVENTS_JSON -> new EventsDecoder.OfBatch("api");
         case EVENTS_MSGPACK -> new MessagePackDecoder(new EventsDecoder.OfBatch("api"));
       };
-  var batch =
-      encoder.encodeBatch(
-          new Submission(1, "", decoder, compression, new Slice(body, 0, body.length), 0));
+  var request = new Submission(1, "", decoder, compression, new Slice(body, 0, body.length), 0);
+  var batch = encoder.encodeBatch(request).batch();
   if (batch.eventCount() != shape.batchSize()) {
     throw new AssertionError(batch.eventCount() + " events in " + shape);
   }

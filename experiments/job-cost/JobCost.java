@@ -106,14 +106,16 @@ public class JobCost {
               .generateBatch(eventCount, model.getServices(environment), shape, Instant.now())
               .body();
       Batch batch =
-          encoder.encodeBatch(
-              new Submission(
-                  environment,
-                  "",
-                  dev.baton.ingest.otlp.Signal.TRACES,
-                  Compression.NONE,
-                  new Slice(body, 0, body.length),
-                  0));
+          encoder
+              .encodeBatch(
+                  new Submission(
+                      environment,
+                      "",
+                      dev.baton.ingest.otlp.Signal.TRACES,
+                      Compression.NONE,
+                      new Slice(body, 0, body.length),
+                      0))
+              .batch();
       int offset = random.nextInt(model.computePartitionCount(environment, partitionCount));
       batches.get((environment + offset) % partitionCount).add(batch);
       eventCount += batch.eventCount();

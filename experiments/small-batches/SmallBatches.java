@@ -174,6 +174,7 @@ List<Arrival> generateArrivals(int eventCount) {
             .encodeBatch(
                 new Submission(
                     environment, "", decoder, compression, new Slice(body, 0, body.length), 0))
+            .batch()
             .payload();
     int firstPartition = new SplittableRandom(environment).nextInt(PARTITION_COUNT);
     int partition =

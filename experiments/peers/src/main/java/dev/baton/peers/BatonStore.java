@@ -84,14 +84,16 @@ final class BatonStore implements ColumnStore {
   public void insertRequest(byte[] body) {
     log.appendBatch(
             requestCount++ % PARTITIONS.size(),
-            encoder.encodeBatch(
-                new Submission(
-                    1,
-                    "",
-                    Signal.TRACES,
-                    Compression.NONE,
-                    new Slice(body, 0, body.length),
-                    System.currentTimeMillis())),
+            encoder
+                .encodeBatch(
+                    new Submission(
+                        1,
+                        "",
+                        Signal.TRACES,
+                        Compression.NONE,
+                        new Slice(body, 0, body.length),
+                        System.currentTimeMillis()))
+                .batch(),
             0)
         .join();
   }

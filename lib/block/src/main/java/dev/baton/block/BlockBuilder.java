@@ -38,6 +38,9 @@ public final class BlockBuilder {
   /** The limit on distinct pairs of field name and type. */
   public static final int MAX_COLUMN_COUNT = 250_000;
 
+  /** Decoders resolve some names in advance, which count only if they get a value. */
+  private static final int MAX_UNUSED_FIELD_COUNT = 64;
+
   private static final int MAX_RETAINED_FIELD_COUNT = 4096;
 
   private final ColumnSet columns = new ColumnSet();
@@ -231,7 +234,7 @@ public final class BlockBuilder {
   }
 
   private void addField() {
-    if (fieldCount == MAX_COLUMN_COUNT) {
+    if (fieldCount == MAX_COLUMN_COUNT + MAX_UNUSED_FIELD_COUNT) {
       throw new BlockLimitException("distinct fields", MAX_COLUMN_COUNT);
     }
     if (fieldCount == fields.length) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -242,5 +243,18 @@ class BlockTest {
     return Stream.generate(() -> "%016x%016x".formatted(random.nextLong(), random.nextLong()))
         .limit(count)
         .toList();
+  }
+
+  @Test
+  void distinguishesANewerVersionFromADamagedOne() {
+    byte[] block = new BlockBuilder().build();
+    block[5]++;
+    assertThatThrownBy(() -> Block.open(block)).isInstanceOf(CorruptDataException.class);
+
+    Bytes.setInt(
+        block, 0, Bytes.computeChecksum(block, Integer.BYTES, block.length - Integer.BYTES));
+    assertThatThrownBy(() -> Block.open(block)).isInstanceOf(UnsupportedVersionException.class);
+    assertThatThrownBy(() -> BlockHeader.parse(block))
+        .isInstanceOf(UnsupportedVersionException.class);
   }
 }

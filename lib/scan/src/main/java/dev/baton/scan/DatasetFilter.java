@@ -4,7 +4,10 @@ import dev.baton.block.Block;
 import dev.baton.block.Column;
 import java.util.Locale;
 
-/** Selects one dataset in any letter case, or all of them. Immutable. */
+/**
+ * Selects one dataset in any letter case and with any surrounding white space, or all of them.
+ * Immutable.
+ */
 public final class DatasetFilter {
   /** The name that stands for every dataset of an environment. */
   public static final String ALL_DATASETS = "__all__";
@@ -22,7 +25,7 @@ public final class DatasetFilter {
 
   /** Returns the spelling that all names of one dataset share. */
   public static String foldName(String name) {
-    return name.toLowerCase(Locale.ROOT);
+    return name.strip().toLowerCase(Locale.ROOT);
   }
 
   private boolean matchesName(String name) {

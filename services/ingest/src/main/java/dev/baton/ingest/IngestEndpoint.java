@@ -9,6 +9,7 @@ import dev.baton.ingest.admission.BodyBuffer;
 import dev.baton.ingest.admission.EncoderPool;
 import dev.baton.ingest.admission.RequestMemoryPool;
 import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.EncodedRequest;
 import dev.baton.ingest.decode.SizeLimitException;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.protocol.Protocol;
@@ -20,6 +21,7 @@ import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.transport.http.BodyReceiver;
+import dev.baton.transport.http.CrossOrigin;
 import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
@@ -66,7 +68,11 @@ final class IngestEndpoint implements StreamingHandler {
   }
 
   @Override
-  public BodyReceiver startRequest(RequestHead head, Consumer<HttpResponse> responder) {
+  public BodyReceiver startRequest(RequestHead head, Consumer<HttpResponse> connection) {
+    Consumer<HttpResponse> responder =
+        head.header("origin") == null
+            ? connection
+            : response -> connection.accept(CrossOrigin.allowAnyOrigin(response));
     try {
       return new Request(head, responder);
     } catch (RuntimeException e) {
@@ -154,6 +160,11 @@ final class IngestEndpoint implements StreamingHandler {
     }
 
     @Override
+    public void onTimeout(String message) {
+      sendRefusal(new BatonException(protocol.getSlowBodyCode(), message));
+    }
+
+    @Override
     public void onAbort() {
       reservation.releaseMemory();
     }
@@ -172,12 +183,12 @@ final class IngestEndpoint implements StreamingHandler {
     }
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {
-      Batch batch = encoded.batch();
+      Batch batch = encoded.request().batch();
       int partition = selectPartition(environment, batch.id());
       int blockBytes = batch.payload().length;
       if (batch.eventCount() == 0) {
         return CompletableFuture.completedFuture(
-            createAck(batch, partition, Checkpoint.START.position()));
+            createAck(encoded.request(), partition, Checkpoint.START.position()));
       }
       if (blockBytes > Batch.MAX_PAYLOAD_BYTES) {
         throw SizeLimitException.ofBatch("the encoded batch", Batch.MAX_PAYLOAD_BYTES);
@@ -190,13 +201,14 @@ final class IngestEndpoint implements StreamingHandler {
       return pipeline
           .windows()
           .appendBatch(partition, batch, timeoutMs)
-          .thenApply(position -> createAck(batch, partition, position));
+          .thenApply(position -> createAck(encoded.request(), partition, position));
     }
 
-    private HttpResponse createAck(Batch batch, int partition, Position position) {
-      metrics.recordAck(batch, receivedBytes, measureAgeMs());
+    private HttpResponse createAck(EncodedRequest encoded, int partition, Position position) {
+      metrics.recordAck(
+          encoded.batch(), encoded.rejections().recordCount(), receivedBytes, measureAgeMs());
       return protocol
-          .createSuccess(head, batch.eventCount())
+          .createSuccess(head, encoded.batch().eventCount(), encoded.rejections())
           .withHeader("baton-position", partition + ":" + position);
     }
 

@@ -14,6 +14,7 @@ final class IngestMetrics {
   private final MeterRegistry registry;
   private final String protocol;
   private final Counter events;
+  private final Counter rejectedEvents;
   private final Counter receivedBytes;
   private final Counter blockBytes;
   private final Timer ackLatency;
@@ -22,6 +23,7 @@ final class IngestMetrics {
     this.registry = registry;
     this.protocol = protocol;
     events = registry.counter("baton.ingest.events", "protocol", protocol);
+    rejectedEvents = registry.counter("baton.ingest.rejected.events", "protocol", protocol);
     receivedBytes = registry.counter("baton.ingest.received.bytes", "protocol", protocol);
     blockBytes = registry.counter("baton.ingest.block.bytes", "protocol", protocol);
     ackLatency =
@@ -36,7 +38,8 @@ final class IngestMetrics {
     List.of(429, 503).forEach(this::getRefusalCounter);
   }
 
-  void recordAck(Batch batch, int bodyBytes, long latencyMs) {
+  void recordAck(Batch batch, int rejectedCount, int bodyBytes, long latencyMs) {
+    rejectedEvents.increment(rejectedCount);
     events.increment(batch.eventCount());
     receivedBytes.increment(bodyBytes);
     blockBytes.increment(batch.payload().length);

@@ -17,6 +17,8 @@ import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
+import dev.baton.transport.http.CrossOrigin;
+import dev.baton.transport.http.GrpcResponses;
 import dev.baton.transport.http.HttpResponse;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -46,9 +48,16 @@ public final class IngestService {
     MeterRegistry meters = node.cluster().meters();
     Gauge.builder("baton.ingest.held.bytes", budget::getUsedBytes).register(meters);
     listProtocols()
-        .forEach((path, protocol) ->
-            node.http()
-                .addStreamingRoute("POST", path, new IngestEndpoint(protocol, pipeline, meters)));
+        .forEach((path, protocol) -> {
+          node.http()
+              .addStreamingRoute("POST", path, new IngestEndpoint(protocol, pipeline, meters));
+          node.http().addStreamingRoute("OPTIONS", path, CrossOrigin::answerPreflight);
+        });
+    node.http()
+        .addRoute(
+            "POST",
+            "/grpc.health.v1.Health/Check",
+            _ -> GrpcResponses.createHealthReply(node.health().getStatus().isReady()));
     node.http()
         .addRoute(
             "GET",
@@ -59,8 +68,8 @@ public final class IngestService {
 
   private static Map<String, Protocol> listProtocols() {
     Map<String, Protocol> protocolsByPath = new LinkedHashMap<>();
-    protocolsByPath.put("/1/batch/{dataset}", EventsProtocol.BATCH);
-    protocolsByPath.put("/1/events/{dataset}", EventsProtocol.SINGLE_EVENT);
+    protocolsByPath.put("/1/batch/{dataset...}", EventsProtocol.BATCH);
+    protocolsByPath.put("/1/events/{dataset...}", EventsProtocol.SINGLE_EVENT);
     for (Signal signal : Signal.values()) {
       protocolsByPath.put(signal.httpPath(), new OtlpHttpProtocol(signal));
       protocolsByPath.put(signal.grpcPath(), new OtlpGrpcProtocol(signal));

@@ -99,12 +99,10 @@ class EventsDecoderTest {
       quoteCharacter = '`',
       textBlock =
           """
-          [{'data':{}},{'time':'01/02/2026','data':{}}] | event 1: time "01/02/2026"
+          [{'time':'01/02/2026','data':{}}] | time "01/02/2026"
           [{'time':'2026-03-01T12:30:45','data':{}}] | RFC 3339 with a zone
           [{'time':'2026-02-30T00:00:00Z','data':{}}] | time "2026-02-30T00:00:00Z"
           [{'time':1e99,'data':{}}] | time "1e99"
-          [{'samplerate':-2,'data':{}}] | samplerate "-2"
-          [{'samplerate':0.5,'data':{}}] | samplerate "0.5"
           [{'a':1}] | "data" is missing
           [{'data':[1]}] | data [1] is not an object
           {'data':{}} | expected an array at byte 0

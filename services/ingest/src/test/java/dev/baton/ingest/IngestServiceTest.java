@@ -24,7 +24,9 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
+import dev.baton.node.NodeStatus;
 import dev.baton.node.TestNodes;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -34,12 +36,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,7 +122,7 @@ class IngestServiceTest {
           false | /v1/traces | {'resourceSpans':[{'scopeSpans':[{'spans':[{'spanId':'0000000000000000'}]}]}]}
           false | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000000'}]}]}]}
           true | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}
-          true | /v1/metrics | {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'gauge':{'dataPoints':[{}]}}]}]}]}
+          true | /v1/metrics | {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'gauge':{'dataPoints':[{'timeUnixNano':5e9}]}}]}]}]}
           """)
   void equalBodiesAreOneBatchOnlyIfTheyIdentifyThemselves(
       boolean isOneBatch, String path, String body) {
@@ -164,7 +168,7 @@ class IngestServiceTest {
     assertThat(postJson("/1/batch/a", EVENT, "Content-Encoding", "br").statusCode()).isEqualTo(415);
     assertThat(postJson("/1/batch/a", EVENT, "Content-Encoding", "gzip").statusCode())
         .isEqualTo(400);
-    assertThat(postJson("/1/batch/a", "[{'data':{}},7]").statusCode()).isEqualTo(400);
+    assertThat(postJson("/1/batch/a", "[{'data':{}},]").statusCode()).isEqualTo(400);
     assertThat(postJson("/1/batch/a", EVENT + " ".repeat(9 << 20)).statusCode()).isEqualTo(413);
     assertThat(postJson("/v1/traces", "{}", "Content-Type", "text/plain").statusCode())
         .isEqualTo(415);
@@ -172,6 +176,122 @@ class IngestServiceTest {
     assertThat(postJson("/v1/traces", "{}").body()).isEqualTo("{}");
     assertThat(postJson("/1/batch/a", "[]").body()).isEqualTo("[]");
     assertThat(log.appends).isEmpty();
+  }
+
+  @Test
+  void reportsRejectedEventsInEachProtocol() {
+    assertThat(postJson("/1/batch/a", "[{'data':{}},7,{'data':{}}]").body())
+        .isEqualTo(
+            "[{\"status\":202},{\"status\":400,\"error\":\"event 7 is not an object\"},{\"status\":202}]");
+    assertThat(
+            postJson(
+                    "/v1/logs",
+                    OtlpRequests.wrapRecords(Signal.LOGS, "", "{},{'timeUnixNano':'noon'}"))
+                .body())
+        .contains("\"partialSuccess\":", "\"rejectedLogRecords\":\"1\"", "noon");
+    String twoSpans = "0a10120e120a120801020304050607081200";
+    assertThat(
+            sendRequest(
+                    "/v1/traces",
+                    HexFormat.of().parseHex(twoSpans),
+                    "Content-Type",
+                    "application/x-protobuf")
+                .join()
+                .body())
+        .matches("(?s)\\x0a.\\x08\\x01\\x12.*no span_id.*");
+    assertThat(
+            sendRequest(
+                    Signal.TRACES.grpcPath(),
+                    HexFormat.of().parseHex("0000000012" + twoSpans),
+                    "Content-Type",
+                    "application/grpc")
+                .join()
+                .body())
+        .matches("(?s)\\x00{4}.\\x0a.\\x08\\x01\\x12.*no span_id.*");
+    assertThat(log.appends)
+        .extracting(append -> append.batch().eventCount())
+        .containsExactly(2, 1, 1, 1);
+    assertThat(
+            node.cluster()
+                .meters()
+                .get("baton.ingest.rejected.events")
+                .tag("protocol", "otlp_http")
+                .counter()
+                .count())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void acceptsDeflateAndADatasetWithASlash() throws IOException {
+    byte[] body;
+    try (DeflaterInputStream input =
+        new DeflaterInputStream(
+            new ByteArrayInputStream(TestBatches.toJsonBytes(EVENT + " ".repeat(3 << 20))))) {
+      body = input.readAllBytes();
+    }
+    assertThat(
+            sendRequest(
+                    "/1/batch/a",
+                    Arrays.copyOf(body, body.length - 1),
+                    "Content-Encoding",
+                    "deflate")
+                .join()
+                .statusCode())
+        .isEqualTo(400);
+    assertThat(
+            sendRequest("/1/batch/team/shop", body, "Content-Encoding", "deflate")
+                .join()
+                .statusCode())
+        .isEqualTo(200);
+    assertThat(
+            TestBatches.readEvents(log.appends.getFirst().batch())
+                .getFirst()
+                .get("dataset")
+                .asText())
+        .isEqualTo("team/shop");
+  }
+
+  @Test
+  void allowsBrowsersOfAnyOrigin() throws Exception {
+    HttpRequest preflight =
+        HttpRequest.newBuilder(URI.create(node.self().url() + "/v1/traces"))
+            .headers(
+                "Origin",
+                "https://shop.example",
+                "Access-Control-Request-Headers",
+                "content-type,x-honeycomb-team")
+            .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+            .build();
+    HttpResponse<String> response = client.send(preflight, HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.headers().firstValue("Access-Control-Allow-Headers"))
+        .hasValue("content-type,x-honeycomb-team");
+    assertThat(
+            List.of(
+                response,
+                postJson("/1/batch/a", EVENT, "Origin", "https://shop.example"),
+                postJson(
+                    "/v1/logs",
+                    "{}",
+                    "Origin",
+                    "https://shop.example",
+                    "Authorization",
+                    "Bearer query1")))
+        .allSatisfy(reply ->
+            assertThat(reply.headers().firstValue("Access-Control-Allow-Origin")).hasValue("*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STARTING, 2", "RUNNING, 1"})
+  void grpcHealthCheckFollowsReadiness(NodeStatus.Phase phase, int expectedStatus) {
+    node.health().setPhase(phase);
+    assertThat(
+            sendRequest(
+                    "/grpc.health.v1.Health/Check", new byte[5], "Content-Type", "application/grpc")
+                .join()
+                .body()
+                .getBytes(UTF_8))
+        .containsExactly(0, 0, 0, 0, 2, 8, expectedStatus);
   }
 
   @Test
@@ -233,9 +353,9 @@ class IngestServiceTest {
       assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow())
           .isBetween(2L, 4L);
     }
-    byte[] oneEmptySpan = HexFormat.of().parseHex("00000000060a0412021200");
+    byte[] oneSpan = HexFormat.of().parseHex("00000000100a0e120c120a12080102030405060708");
     assertThat(
-            sendRequest(Signal.TRACES.grpcPath(), oneEmptySpan, "Content-Type", "application/grpc")
+            sendRequest(Signal.TRACES.grpcPath(), oneSpan, "Content-Type", "application/grpc")
                 .join()
                 .headers()
                 .map())

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.BodyDecoder;
@@ -41,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitsTest {
   private static final EventsDecoder BATCH = new EventsDecoder.OfBatch("api");
+  private static final Span SPAN =
+      Span.newBuilder().setSpanId(ByteString.fromHex("935e0c7b2d6f81aa")).build();
 
   @ParameterizedTest
   @ValueSource(ints = {64, 65, 200})
@@ -55,12 +58,12 @@ class LimitsTest {
                   KeyValueList.newBuilder().addValues(KeyValue.newBuilder().setValue(otlpValue)))
               .build();
     }
-    Object batch = List.of(Map.of("data", Map.of("nested", value)));
+    Object batch = List.of(Map.of("data", Map.of("nested", value)), Map.of("data", Map.of()));
     TracesData traces =
         createTraces(
             List.of(),
             List.of(
-                Span.newBuilder()
+                SPAN.toBuilder()
                     .addEvents(
                         Span.Event.newBuilder()
                             .addAttributes(KeyValue.newBuilder().setValue(otlpValue)))
@@ -75,11 +78,12 @@ class LimitsTest {
             new OtlpJsonDecoder(Signal.TRACES),
             TestEncodings.encodeOtlpJson(traces, false))
         .forEach((decoder, body) -> {
-          if (depth <= 64) {
-            assertThat(decodeEvents(decoder, body)).isNotEmpty();
-          } else {
-            assertThatThrownBy(() -> decodeEvents(decoder, body))
-                .isInstanceOf(InvalidInputException.class)
+          assertThat(decodeEvents(decoder, body)).hasSize(depth <= 64 ? 2 : 1);
+          if (depth > 64) {
+            assertThat(
+                    TestBatches.encodeRequest(decoder, Compression.NONE, body)
+                        .rejections()
+                        .getFirstCause())
                 .hasMessageContaining("64 levels");
           }
         });
@@ -87,11 +91,15 @@ class LimitsTest {
 
   @Test
   void endlessNestingDoesNotOverflowTheStack() {
-    assertThatThrownBy(() -> decodeEvents(BATCH, "[{'unknown':" + "[".repeat(1 << 20)))
+    assertThatThrownBy(() ->
+            decodeEvents(BATCH, "[{'unknown':" + "[".repeat(1 << 20) + "]".repeat(1 << 20) + "}]"))
         .hasMessageContaining("64 levels");
     String span =
         OtlpDecoderTest.wrapSpan(
-            "'attributes':[{'value':" + "{'arrayValue':{'values':[".repeat(100_000));
+            "'attributes':[{'value':"
+                + "{'arrayValue':{'values':[".repeat(100_000)
+                + "]}}".repeat(100_000)
+                + "}]");
     assertThatThrownBy(() -> decodeEvents(new OtlpJsonDecoder(Signal.TRACES), span))
         .hasMessageContaining("64 levels");
   }
@@ -112,16 +120,13 @@ class LimitsTest {
     assertThat(decodeEvents(BATCH, withFields.apply(2_000)).getFirst().get("data")).hasSize(2_000);
     assertThat(decodeEvents(BATCH, withBytes.apply(1_000_000))).hasSize(1);
     assertTooLarge(
-        BATCH,
-        Compression.NONE,
-        withFields.apply(2_001),
-        "event 0 has 2001 fields; the limit is 2000");
+        BATCH, Compression.NONE, withFields.apply(2_001), "an event has more than 2000 fields");
     assertTooLarge(BATCH, Compression.NONE, withBytes.apply(1 << 20), "the limit is 1048576");
   }
 
   @Test
   void countsAResourceOnceForEachOfItsSpans() {
-    List<Span> spans = Collections.nCopies(100_000, Span.getDefaultInstance());
+    List<Span> spans = Collections.nCopies(100_000, SPAN);
     List<KeyValue> wide =
         IntStream.range(0, 1_900).mapToObj(i -> createAttribute("f" + i, "")).toList();
     assertTooLarge(
@@ -138,10 +143,15 @@ class LimitsTest {
 
   @Test
   void limitsDistinctFieldNames() {
-    byte[] body =
-        Json.toBytes(
-            IntStream.range(0, 300_000).mapToObj(i -> Map.of("data", Map.of("f" + i, 1))).toList());
-    assertTooLarge(BATCH, Compression.NONE, body, "send smaller batches");
+    IntFunction<byte[]> withNames =
+        count ->
+            Json.toBytes(
+                IntStream.range(0, count)
+                    .mapToObj(i -> Map.of("data", Map.of("f" + i, 1)))
+                    .toList());
+    assertThat(encodeBatch(BATCH, Compression.NONE, withNames.apply(250_000)).eventCount())
+        .isEqualTo(250_000);
+    assertTooLarge(BATCH, Compression.NONE, withNames.apply(250_001), "send smaller batches");
   }
 
   @ParameterizedTest

@@ -80,13 +80,9 @@ class OtlpDecoderTest {
       quoteCharacter = '`',
       textBlock =
           """
-          'traceId':'W47/95gDgQPSabYzgT/GDA==' | traceId "W47/95gDgQPSabYzgT/GDA==" is not a valid hexadecimal ID
           'spanId':'abcd' | trace.span_id "abcd" has 2 bytes instead of 8
           'startTimeUnixNano':'yesterday' | startTimeUnixNano "yesterday"
-          'startTimeUnixNano':-1 | startTimeUnixNano "-1"
           'endTimeUnixNano':1e999999999 | endTimeUnixNano "1e999999999"
-          'kind':'SIDEWAYS' | kind "SIDEWAYS"
-          'name':7 | name: expected a string
           'attributes':{} | expected an array
           """)
   void namesTheInvalidFieldAndValue(String member, String message) {

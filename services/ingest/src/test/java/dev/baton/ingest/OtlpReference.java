@@ -38,7 +38,12 @@ final class OtlpReference {
           "name",
           "duration_ms",
           "body",
-          "severity_text");
+          "severity_text",
+          "severity",
+          "severity_code",
+          "error",
+          "status_code",
+          "status_message");
   private static final Set<String> COMMON_POINT_FIELDS =
       Set.of("attributes", "start_time_unix_nano", "time_unix_nano", "exemplars", "flags");
 
@@ -92,7 +97,7 @@ final class OtlpReference {
     dataset =
         resource.getAttributesList().reversed().stream()
             .filter(attribute -> attribute.getKey().equals("service.name"))
-            .map(attribute -> attribute.getValue().getStringValue())
+            .map(attribute -> attribute.getValue().getStringValue().strip())
             .filter(name -> !name.isEmpty())
             .findFirst()
             .orElse("unknown_service");
@@ -129,7 +134,7 @@ final class OtlpReference {
                 "name",
                 span.getName(),
                 "duration_ms",
-                startNs == 0 || endNs == 0 ? 0.0 : (endNs - startNs) / 1e6,
+                startNs <= 0 || endNs <= 0 ? 0.0 : Math.max(0, endNs - startNs) / 1e6,
                 "span.kind",
                 getLastWord(span.getKind()),
                 "status_code",
@@ -140,7 +145,7 @@ final class OtlpReference {
                 span.getStatus().getCodeValue() == 2 ? true : ""));
     for (Span.Event event : span.getEventsList()) {
       addEvent(
-          event.getTimeUnixNano() == 0 ? startNs : event.getTimeUnixNano(),
+          event.getTimeUnixNano() <= 0 ? startNs : event.getTimeUnixNano(),
           rate,
           event.getAttributesList(),
           collectFields(
@@ -193,7 +198,7 @@ final class OtlpReference {
       fields.put("severity", getLastWord(log.getSeverityNumber()).replaceAll("\\d", ""));
     }
     addEvent(
-        log.getTimeUnixNano() == 0 ? log.getObservedTimeUnixNano() : log.getTimeUnixNano(),
+        log.getTimeUnixNano() <= 0 ? log.getObservedTimeUnixNano() : log.getTimeUnixNano(),
         sharedRate,
         log.getAttributesList(),
         fields);
@@ -245,7 +250,7 @@ final class OtlpReference {
     fields.putAll(
         collectFields(
             "metric.start_time_unix_nano",
-            startNs == 0 ? "" : convertMeasure(startNs),
+            startNs <= 0 ? "" : convertMeasure(startNs),
             "metric.exemplars",
             exemplars.isEmpty() ? "" : convertMeasure(exemplars)));
     addEvent(
@@ -295,16 +300,17 @@ final class OtlpReference {
       String key = attribute.getKey();
       Object value = convertValue(attribute.getValue());
       data.put(
-          RESERVED_NAMES.contains(key) && ownFields.containsKey(key) ? "attribute." + key : key,
+          RESERVED_NAMES.contains(key)
+                  && ownFields.containsKey(key)
+                  && !(key.equals("status_code") && ownFields.get(key).equals(0))
+              ? "attribute." + key
+              : key,
           value);
     }
-    Instant time =
-        Instant.ofEpochSecond(
-            Long.divideUnsigned(timeNs, 1_000_000_000),
-            Long.remainderUnsigned(timeNs, 1_000_000_000));
+    Instant time = Instant.ofEpochSecond(0, timeNs);
     events.add(
         TestBatches.createEvent(
-            dataset, timeNs == 0 ? TestBatches.ARRIVAL_TIME : time, rate, data));
+            dataset, timeNs <= 0 ? TestBatches.ARRIVAL_TIME : time, rate, data));
     return rate;
   }
 

@@ -17,7 +17,7 @@ class OtlpSpecificationTest {
     List<JsonNode> events =
         TestBatches.decodeEvents(
             new OtlpJsonDecoder(Signal.LOGS),
-            "{'resourceLogs':[{'scopeLogs':[{'logRecords':[{'traceId':'5b8efff798038103','spanId':'abcd','severityText':'WARN'}]}]}]}");
+            "{'resourceLogs':[{'scopeLogs':[{'logRecords':[{'traceId':'5b8efff79803','spanId':'abcd','severityText':'WARN'}]}]}]}");
 
     assertThat(events).hasSize(1);
     assertThat(events.getFirst().get("data").fieldNames())

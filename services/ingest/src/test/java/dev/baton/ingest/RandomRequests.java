@@ -33,6 +33,7 @@ final class RandomRequests {
           "duration_ms",
           "error",
           "status_code",
+          "severity",
           "SampleRate",
           "sampleRate",
           "trace.parent_id",
@@ -122,7 +123,7 @@ final class RandomRequests {
     for (FieldDescriptor field : fields) {
       boolean isOneofSet =
           field.getContainingOneof() != null && message.hasOneof(field.getContainingOneof());
-      if (depth > 12 || isOneofSet || random.nextInt(6) == 0) {
+      if (depth > 12 || isOneofSet || (random.nextInt(6) == 0 && !isRequired(field))) {
         continue;
       }
       if (field.isRepeated()) {
@@ -143,7 +144,10 @@ final class RandomRequests {
   private Object createField(Message.Builder parent, FieldDescriptor field, int depth) {
     return switch (field.getJavaType()) {
       case MESSAGE -> fillMessage(parent.newBuilderForField(field), depth + 1);
-      case STRING -> field.getName().equals("key") ? createKey() : createText();
+      case STRING ->
+          field.getName().equals("key")
+              ? createKey()
+              : (isRequired(field) ? "m" : "") + createText();
       case BYTE_STRING -> {
         byte[] bytes =
             new byte
@@ -160,6 +164,11 @@ final class RandomRequests {
       case FLOAT, DOUBLE -> createDouble();
       case BOOLEAN -> random.nextBoolean();
     };
+  }
+
+  private static boolean isRequired(FieldDescriptor field) {
+    return field.getFullName().endsWith(".Span.span_id")
+        || field.getFullName().endsWith(".Metric.name");
   }
 
   private String createKey() {

@@ -3,6 +3,7 @@ package dev.baton.ingest;
 import dev.baton.common.BatonException;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.protocol.EventsProtocol;
 import dev.baton.ingest.protocol.Protocol;
@@ -36,8 +37,8 @@ final class SlowProtocol implements Protocol {
   }
 
   @Override
-  public HttpResponse createSuccess(RequestHead head, int eventCount) {
-    return EventsProtocol.BATCH.createSuccess(head, eventCount);
+  public HttpResponse createSuccess(RequestHead head, int eventCount, Rejections rejections) {
+    return EventsProtocol.BATCH.createSuccess(head, eventCount, rejections);
   }
 
   @Override

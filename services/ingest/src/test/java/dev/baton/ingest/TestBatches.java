@@ -12,6 +12,7 @@ import dev.baton.common.Json;
 import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.EncodedRequest;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
@@ -34,8 +35,12 @@ public final class TestBatches {
 
   private TestBatches() {}
 
+  public static Batch encodeBatch(BodyDecoder decoder, Compression compression, byte[] body) {
+    return encodeRequest(decoder, compression, body).batch();
+  }
+
   /** All tests share one encoder, so they also show that a refusal leaves nothing behind in it. */
-  public static synchronized Batch encodeBatch(
+  public static synchronized EncodedRequest encodeRequest(
       BodyDecoder decoder, Compression compression, byte[] body) {
     // A decoder that reads outside its slice meets these digits.
     byte[] padded = new byte[body.length + 16];

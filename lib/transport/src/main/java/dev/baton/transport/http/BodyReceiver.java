@@ -26,6 +26,9 @@ public interface BodyReceiver {
   /** The body is complete. */
   void onEnd();
 
+  /** The body arrives too slowly. Unless this call answers the request, the server sends 408. */
+  default void onTimeout(String message) {}
+
   /** The request was answered, reset or disconnected before its body was complete. */
   void onAbort();
 }

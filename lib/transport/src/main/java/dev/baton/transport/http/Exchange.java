@@ -88,11 +88,13 @@ final class Exchange {
             && receivedBytes < MAX_DISCARDED_BYTES)) {
       return true;
     }
-    sendFailure(
-        new BatonException(
-            ErrorCode.REQUEST_TIMEOUT,
-            "only %d bytes of the request body arrived in %d ms"
-                .formatted(progressBytes, timeouts.tickMs())));
+    String message =
+        "only %d bytes of the request body arrived in %d ms"
+            .formatted(progressBytes, timeouts.tickMs());
+    if (receiver != null) {
+      receiver.onTimeout(message);
+    }
+    sendFailure(new BatonException(ErrorCode.REQUEST_TIMEOUT, message));
     return false;
   }
 

@@ -3,6 +3,7 @@ package dev.baton.transport.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.common.BatonException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,22 @@ public final class GrpcResponses {
     return contentType != null && contentType.toString().startsWith(CONTENT_TYPE);
   }
 
-  /** Returns status OK with a message whose fields all have their default values. */
-  public static HttpResponse createEmptyReply() {
+  /** Returns a {@code grpc.health.v1.HealthCheckResponse}: SERVING or NOT_SERVING. */
+  public static HttpResponse createHealthReply(boolean isServing) {
+    byte statusTag = 8;
+    return createReply(new byte[] {statusTag, (byte) (isServing ? 1 : 2)});
+  }
+
+  /** Returns status OK with the encoded {@code message}. */
+  public static HttpResponse createReply(byte[] message) {
     return new HttpResponse(
         200,
         Map.of("content-type", CONTENT_TYPE),
-        new byte[MESSAGE_PREFIX_BYTES],
+        ByteBuffer.allocate(MESSAGE_PREFIX_BYTES + message.length)
+            .put((byte) 0)
+            .putInt(message.length)
+            .put(message)
+            .array(),
         Map.of("grpc-status", "0"));
   }
 

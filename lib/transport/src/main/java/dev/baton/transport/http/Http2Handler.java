@@ -23,6 +23,9 @@ import java.util.Map;
 final class Http2Handler extends Http2ConnectionHandler {
   private static final int MAX_STREAM_COUNT = 4_096;
 
+  /** The deadlines of all streams of a proxy's connection may expire together, during a hold. */
+  private static final int MAX_RESETS_PER_SECOND = 2 * MAX_STREAM_COUNT;
+
   /** Receivers consume or refuse bytes as they arrive, so a large window holds no memory. */
   private static final int WINDOW_BYTES = 16 << 20;
 
@@ -51,6 +54,8 @@ final class Http2Handler extends Http2ConnectionHandler {
                 .maxConcurrentStreams(MAX_STREAM_COUNT)
                 .initialWindowSize(WINDOW_BYTES)
                 .maxHeaderListSize(ProtocolDetector.MAX_HEAD_BYTES));
+        decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1);
+        encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1);
         gracefulShutdownTimeoutMillis(HttpServer.DRAIN_TIMEOUT_MS);
         return build();
       }

@@ -6,7 +6,8 @@ import java.util.function.Function;
 public interface HttpRouter {
   /**
    * Routes {@code method} on {@code pathPattern}, such as {@code /1/slos/{dataset}/{id}}, to a
-   * handler that runs on a virtual thread and may block. Bodies are limited to 4 MiB.
+   * handler that runs on a virtual thread and may block. A last placeholder such as {@code
+   * {dataset...}} takes the rest of the path. Bodies are limited to 4 MiB.
    *
    * <p>{@link HttpErrors} turns exceptions into replies.
    */

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable {
   private record Route(String method, List<String> pattern, StreamingHandler handler) {
     boolean matchesPath(List<String> segments) {
-      if (segments.size() != pattern.size()) {
+      boolean takesRest = !pattern.isEmpty() && pattern.getLast().endsWith("...}");
+      if (takesRest ? segments.size() < pattern.size() : segments.size() != pattern.size()) {
         return false;
       }
-      for (int i = 0; i < segments.size(); i++) {
+      for (int i = 0; i < pattern.size(); i++) {
         String expected = pattern.get(i);
         if (isPlaceholder(expected)
             ? segments.get(i).isEmpty()
@@ -55,7 +56,11 @@ final class RouteTable {
 
     @Override
     public String pathParameter(String name) {
-      String segment = segments.get(pattern.indexOf("{" + name + "}"));
+      int restIndex = pattern.indexOf("{" + name + "...}");
+      String segment =
+          restIndex >= 0
+              ? String.join("/", segments.subList(restIndex, segments.size()))
+              : segments.get(pattern.indexOf("{" + name + "}"));
       // The codecs map each byte to one character, and some clients send UTF-8 unescaped.
       String text = new String(segment.getBytes(StandardCharsets.ISO_8859_1), UTF_8);
       return decodeEscapes(new QueryStringDecoder(text)::path);

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +120,28 @@ class Http1Test {
                 "POST /echo HTTP/1.1", "Content-Type: application/grpc", "Content-Length: 100", ""))
         .contains("grpc-status: 14");
     assertThat(exchangeText("POST /echo HTTP/1.1")).isEmpty();
+    server.addStreamingRoute(
+        "POST",
+        "/stream",
+        (_, responder) ->
+            new BodyReceiver() {
+              @Override
+              public void onData(ByteBuffer chunk) {}
+
+              @Override
+              public void onEnd() {}
+
+              @Override
+              public void onAbort() {}
+
+              @Override
+              public void onTimeout(String message) {
+                responder.accept(HttpResponse.of(503, "text/plain", message.getBytes(UTF_8)));
+              }
+            });
+    assertThat(exchangeText("POST /stream HTTP/1.1", "Content-Length: 100", ""))
+        .startsWith("HTTP/1.1 503")
+        .endsWith("arrived in 300 ms");
   }
 
   @Test

@@ -7,9 +7,9 @@ import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.ingest.decode.BatchEncoder;
+import dev.baton.ingest.decode.EncodedRequest;
 import dev.baton.ingest.decode.SizeLimitException;
 import dev.baton.ingest.decode.Submission;
-import dev.baton.log.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ public final class EncoderPool implements Service {
    * @param largeRequestEncodingMs how long it ran in the large lane, without time in a queue; 0 if
    *     it is small
    */
-  public record Result(Batch batch, long largeRequestEncodingMs) {}
+  public record Result(EncodedRequest request, long largeRequestEncodingMs) {}
 
   private record Task(
       Submission request,
@@ -150,9 +150,9 @@ public final class EncoderPool implements Service {
       if (delayMs > MAX_QUEUE_DELAY_MS) {
         throw createOverloadError(delayMs);
       }
-      Batch batch = encoder.encodeBatch(task.request());
+      EncodedRequest encoded = encoder.encodeBatch(task.request());
       long encodingMs = (System.nanoTime() - startNs) / 1_000_000;
-      task.result().complete(new Result(batch, lane.equals(largeRequestQueue) ? encodingMs : 0));
+      task.result().complete(new Result(encoded, lane.equals(largeRequestQueue) ? encodingMs : 0));
     } catch (SizeLimitException e) {
       onTooLarge.accept(task, e);
     } catch (RuntimeException e) {

@@ -40,30 +40,59 @@ public final class BatchEncoder implements AutoCloseable {
   }
 
   /** Throws {@link InvalidInputException} or {@link SizeLimitException} for a refused request. */
-  public Batch encodeBatch(Submission request) {
+  public EncodedRequest encodeBatch(Submission request) {
     try {
       Slice body = decompressor.decompressBody(request.body(), request.compression());
-      EventSink sink =
-          new EventSink(
-              builder, transcodedBody, maxMemoryBytes - body.length(), request.arrivalTimeMs());
-      request.decoder().decodeBody(body, sink);
-      boolean isRepeatable = sink.isSelfIdentifying() || !request.idempotencyKey().isEmpty();
+      EventSink sink = decodeValidEvents(request, body);
+      boolean isRepeatable =
+          sink.identity().isSelfIdentifying() || !request.idempotencyKey().isEmpty();
       BatchId id =
           isRepeatable ? computeId(request, body) : hashText(uniqueIdPrefix + uniqueIdCount++);
       releaseBuffers();
-      return new Batch(id, request.environmentId(), builder.rowCount(), builder.build());
+      return new EncodedRequest(
+          new Batch(id, request.environmentId(), builder.rowCount(), builder.build()),
+          sink.rejections());
     } catch (RuntimeException e) {
       releaseBuffers();
       builder.reset();
-      throw e instanceof BlockLimitException
-          ? new SizeLimitException(String.valueOf(e.getMessage()))
-          : e;
+      throw switch (e) {
+        case BlockLimitException _ -> new SizeLimitException(String.valueOf(e.getMessage()));
+        case InvalidEventException invalid -> invalid.toRefusal();
+        default -> e;
+      };
     }
   }
 
   @Override
   public void close() {
     decompressor.close();
+  }
+
+  /**
+   * A pass that rejects something is followed by one that skips it. So the builder needs no undo,
+   * and nothing of a rejected event reaches the block or decides the request's identity.
+   */
+  private EventSink decodeValidEvents(Submission request, Slice body) {
+    Rejections rejections = new Rejections();
+    while (true) {
+      int skippedCount = rejections.partCount();
+      EventSink sink =
+          new EventSink(
+              builder,
+              transcodedBody,
+              maxMemoryBytes - body.length(),
+              request.arrivalTimeMs(),
+              rejections);
+      request.decoder().decodeBody(body, sink);
+      if (rejections.partCount() == skippedCount) {
+        if (skippedCount > 0 && builder.rowCount() == 0) {
+          throw rejections.getFirstCause();
+        }
+        return sink;
+      }
+      builder.reset();
+      transcodedBody.setSize(0);
+    }
   }
 
   private void releaseBuffers() {

@@ -12,6 +12,8 @@ import java.util.Objects;
 public enum Compression {
   NONE,
   GZIP,
+  /** The zlib format, as HTTP and gRPC define it. */
+  DEFLATE,
   ZSTD;
 
   // Compression ratios of telemetry.
@@ -24,11 +26,12 @@ public enum Compression {
     return switch (value.strip().toLowerCase(Locale.ROOT)) {
       case "", "identity" -> NONE;
       case "gzip", "x-gzip" -> GZIP;
+      case "deflate" -> DEFLATE;
       case "zstd" -> ZSTD;
       default ->
           throw new BatonException(
               ErrorCode.UNSUPPORTED_ENCODING,
-              "%s \"%s\" is not gzip, zstd or identity".formatted(headerName, value));
+              "%s \"%s\" is not gzip, deflate, zstd or identity".formatted(headerName, value));
     };
   }
 

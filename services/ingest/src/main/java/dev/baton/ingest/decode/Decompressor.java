@@ -7,10 +7,12 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.baton.common.InvalidInputException;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 
 /**
- * Decompresses whole bodies. Both libraries write straight into the output array, and start again
- * with a larger one if it is too small; no size that the body declares is trusted. Not thread-safe.
+ * Decompresses whole bodies. The libraries write straight into the output array, which grows if it
+ * is too small; no size that the body declares is trusted. Not thread-safe.
  */
 final class Decompressor implements AutoCloseable {
 
@@ -35,6 +37,8 @@ final class Decompressor implements AutoCloseable {
     output.reserveBytes(Math.min(maxBytes, compression.estimatePlainBytes(body)));
     if (compression == Compression.GZIP) {
       decompressGzip(body);
+    } else if (compression == Compression.DEFLATE) {
+      decompressZlib(body);
     } else {
       decompressZstd(body);
     }
@@ -73,6 +77,25 @@ final class Decompressor implements AutoCloseable {
         }
         output.growArray(0);
       }
+    }
+  }
+
+  private void decompressZlib(Slice body) {
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(body.array(), body.offset(), body.length());
+      int inflatedBytes;
+      do {
+        output.reserveBytes(1);
+        inflatedBytes =
+            inflater.inflate(output.array(), output.size(), output.array().length - output.size());
+        output.setSize(output.size() + inflatedBytes);
+      } while (inflatedBytes > 0 && !inflater.finished());
+      if (!inflater.finished() || inflater.getRemaining() > 0) {
+        throw new InvalidInputException("the deflate body is truncated, or has trailing bytes");
+      }
+    } catch (DataFormatException e) {
+      throw new InvalidInputException(
+          "the body is not valid deflate in the zlib format: " + e.getMessage(), e);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.baton.ingest.decode;
 
 import dev.baton.block.BlockBuilder;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 
 /** Receives the events of one request, and enforces the limits that all formats share. */
 public final class EventSink {
@@ -15,13 +14,20 @@ public final class EventSink {
   private final OutputBuffer transcodedBody;
   private final long maxMemoryBytes;
   private final long arrivalTimeNs;
+  private final Rejections rejections;
+  private final IdentityEvidence identity = new IdentityEvidence();
   private int maxField;
   private int uncheckedTextBytes;
   private long expandedBytes;
-  private boolean isSelfIdentifying;
+  private boolean isInEvent;
 
   EventSink(
-      BlockBuilder builder, OutputBuffer transcodedBody, long maxMemoryBytes, long arrivalTimeMs) {
+      BlockBuilder builder,
+      OutputBuffer transcodedBody,
+      long maxMemoryBytes,
+      long arrivalTimeMs,
+      Rejections rejections) {
+    this.rejections = rejections;
     this.builder = builder;
     this.transcodedBody = transcodedBody;
     this.maxMemoryBytes = maxMemoryBytes;
@@ -38,12 +44,24 @@ public final class EventSink {
     return transcodedBody;
   }
 
+  public IdentityEvidence identity() {
+    return identity;
+  }
+
+  /** Returns the parts that a decoder must skip, because an earlier pass has rejected them. */
+  public Rejections rejections() {
+    return rejections;
+  }
+
   /** Returns the builder's handle for a field name that comes from the request. */
   public int resolveField(byte[] name, int offset, int length) {
     Limits.checkValueSize(length);
     int field = builder.resolveField(name, offset, length);
     if (field > maxField) {
       maxField = field;
+      if (isInEvent) {
+        checkFieldCount();
+      }
       countText(length);
       checkBuilderSize();
     }
@@ -75,50 +93,63 @@ public final class EventSink {
   /** Starts an event whose time is the request's arrival. */
   public void beginEvent() {
     builder.beginRow();
+    isInEvent = true;
     builder.setTimeNs(arrivalTimeNs);
   }
 
   /** Sets a time that the client sent. */
   public void setTimeNs(long timeNs) {
     builder.setTimeNs(timeNs);
-    isSelfIdentifying |= timeNs % NANOS_PER_MILLI != 0;
+    identity.setTime(timeNs / NANOS_PER_MILLI, timeNs % NANOS_PER_MILLI != 0);
   }
 
   /** Sets a time that the client sent, which may be outside the range of {@link #setTimeNs}. */
   public void setTime(Instant time) {
     builder.setTime(time);
-    isSelfIdentifying |= !time.truncatedTo(ChronoUnit.MILLIS).equals(time);
-  }
-
-  /** Records that a request with the same body can only be a repetition of this one. */
-  public void markSelfIdentifying() {
-    isSelfIdentifying = true;
+    identity.setTime(
+        time.getEpochSecond() * 1_000 + time.getNano() / NANOS_PER_MILLI,
+        time.getNano() % NANOS_PER_MILLI != 0);
   }
 
   /** Ends an event that took {@code sizeBytes} in the request, shared attributes included. */
   public void endEvent(long sizeBytes) {
-    int index = builder.rowCount();
     if (sizeBytes > Limits.MAX_EVENT_BYTES) {
-      throw new SizeLimitException(
-          "event %d has %d bytes; the limit is %d"
-              .formatted(index, sizeBytes, Limits.MAX_EVENT_BYTES));
+      throw InvalidEventException.ofSize(
+          "an event has %d bytes; the limit is %d".formatted(sizeBytes, Limits.MAX_EVENT_BYTES));
     }
-    if (builder.rowFieldCount() > Limits.MAX_EVENT_FIELD_COUNT) {
-      throw new SizeLimitException(
-          "event %d has %d fields; the limit is %d"
-              .formatted(index, builder.rowFieldCount(), Limits.MAX_EVENT_FIELD_COUNT));
-    }
+    checkFieldCount();
     expandedBytes += sizeBytes;
     if (expandedBytes > Limits.MAX_EXPANDED_BYTES) {
       throw SizeLimitException.ofBatch(
           "the size of all events, each with its resource and scope,", Limits.MAX_EXPANDED_BYTES);
     }
+    endRow();
+  }
+
+  /**
+   * Rejects the part that is being decoded. It remains as an incomplete row, which counts toward
+   * the request's limits, until {@link BatchEncoder} decodes the request again without it.
+   */
+  public void rejectPart(int key, int recordCount, InvalidEventException cause) {
+    rejections.addPart(key, recordCount, cause);
+    if (!isInEvent) {
+      beginEvent();
+    }
+    endRow();
+  }
+
+  private void endRow() {
     builder.endRow();
+    identity.endEvent();
+    isInEvent = false;
     checkBuilderSize();
   }
 
-  boolean isSelfIdentifying() {
-    return isSelfIdentifying;
+  private void checkFieldCount() {
+    if (builder.rowFieldCount() > Limits.MAX_EVENT_FIELD_COUNT) {
+      throw InvalidEventException.ofSize(
+          "an event has more than " + Limits.MAX_EVENT_FIELD_COUNT + " fields");
+    }
   }
 
   private long computeMaxBuilderBytes() {

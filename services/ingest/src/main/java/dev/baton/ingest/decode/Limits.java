@@ -1,7 +1,5 @@
 package dev.baton.ingest.decode;
 
-import dev.baton.common.InvalidInputException;
-
 /** The published limits of a request. {@code BlockBuilder} has those on rows and values. */
 public final class Limits {
   public static final int MAX_REQUEST_BYTES = 64 << 20;
@@ -16,10 +14,10 @@ public final class Limits {
 
   private Limits() {}
 
-  /** Refuses a value that no event can hold, before memory is spent on converting it. */
+  /** Rejects a value that no event can hold, before memory is spent on converting it. */
   public static void checkValueSize(int byteCount) {
     if (byteCount > MAX_EVENT_BYTES) {
-      throw new SizeLimitException(
+      throw InvalidEventException.ofSize(
           "a value has %d bytes; the limit for an event is %d"
               .formatted(byteCount, MAX_EVENT_BYTES));
     }
@@ -28,7 +26,7 @@ public final class Limits {
   /** Throws unless an array or object may begin inside {@code depth} others. */
   public static void checkNestingDepth(int depth) {
     if (depth >= MAX_NESTING_DEPTH) {
-      throw new InvalidInputException(
+      throw new InvalidEventException(
           "a value has more than " + MAX_NESTING_DEPTH + " levels of nesting");
     }
   }

@@ -2,8 +2,8 @@ package dev.baton.ingest.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -34,12 +34,11 @@ final class EventTimes {
       if (length > 0 && !applyUtcTime(text, offset, length, sink)) {
         sink.setTime(parseTime(decodeText(text, offset, length)));
       }
-    } catch (DateTimeException | ArithmeticException e) {
-      throw new InvalidInputException(
+    } catch (DateTimeException | ArithmeticException _) {
+      throw new InvalidEventException(
           "time \""
               + decodeText(text, offset, length)
-              + "\" is neither RFC 3339 with a zone, such as 2027-01-31T10:00:00Z, nor a Unix time",
-          e);
+              + "\" is neither RFC 3339 with a zone, such as 2027-01-31T10:00:00Z, nor a Unix time");
     }
   }
 

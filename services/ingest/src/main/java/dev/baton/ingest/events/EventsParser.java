@@ -2,14 +2,13 @@ package dev.baton.ingest.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.block.BlockBuilder;
-import dev.baton.block.BlockLimitException;
-import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
+import dev.baton.ingest.decode.SampleRates;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.json.JsonReader;
-import java.math.BigDecimal;
-import java.util.List;
 
 /** Reads the JSON of one Events API request into a sink. */
 final class EventsParser {
@@ -17,14 +16,16 @@ final class EventsParser {
   private static final byte[] TIME = "time".getBytes(UTF_8);
   private static final byte[] SAMPLE_RATE = "samplerate".getBytes(UTF_8);
   private static final byte[] SPAN_ID = "trace.span_id".getBytes(UTF_8);
-
-  /** These are not JSON, but Python's encoder writes them. */
-  private static final List<String> NON_FINITE_LITERALS = List.of("NaN", "Infinity", "-Infinity");
+  private static final byte[] PARENT_ID = "trace.parent_id".getBytes(UTF_8);
 
   private final JsonReader json;
   private final EventSink sink;
   private final BlockBuilder builder;
   private final int spanIdField;
+
+  /** Handles are consecutive from 0, so no ordinary field has one up to this. */
+  private final int parentIdField;
+
   private final byte[] bodyArray;
 
   /** Until this is set, the bytes of each known name are also its JSON. */
@@ -35,22 +36,19 @@ final class EventsParser {
     this.sink = sink;
     this.builder = sink.builder();
     this.spanIdField = builder.resolveField(SPAN_ID);
+    this.parentIdField = builder.resolveField(PARENT_ID);
     this.bodyArray = body.array();
-    byte[] name = dataset.getBytes(UTF_8);
+    byte[] name = (dataset.isBlank() ? dataset : dataset.strip()).getBytes(UTF_8);
     builder.setDataset(name, 0, name.length);
   }
 
   /** Reads an array of objects with {@code data}, {@code time} and {@code samplerate}. */
   void readBatch() {
     json.beginArray();
-    try {
-      while (json.advanceToElement()) {
-        readEnvelope();
+    for (int index = 0; json.advanceToElement(); index++) {
+      if (sink.rejections().containsPart(index) || !tryReadEnvelope(index)) {
+        json.skipUnlimitedValue();
       }
-    } catch (BlockLimitException e) {
-      throw e;
-    } catch (InvalidInputException e) {
-      throw new InvalidInputException("event " + builder.rowCount() + ": " + e.getMessage(), e);
     }
     json.requireEnd();
   }
@@ -61,13 +59,35 @@ final class EventsParser {
     sink.beginEvent();
     byte[] timeText = time.getBytes(UTF_8);
     EventTimes.applyTime(timeText, 0, timeText.length, sink);
-    builder.setSampleRate(parseSampleRate(sampleRate));
+    byte[] rateText = sampleRate.getBytes(UTF_8);
+    builder.setSampleRate(SampleRates.parseRate(rateText, 0, rateText.length));
     readFields();
     sink.endEvent(json.position() - start);
     json.requireEnd();
   }
 
+  /** Returns false, without advancing, after rejecting the event. */
+  private boolean tryReadEnvelope(int index) {
+    int start = json.position();
+    try {
+      readEnvelope();
+      return true;
+    } catch (InvalidEventException e) {
+      sink.rejectPart(index, 1, e);
+      json.rewindTo(start);
+      return false;
+    }
+  }
+
+  private void requireObject(String subject) {
+    if (json.peekByte() != '{') {
+      json.readCompactValue();
+      throw new InvalidEventException(subject + " " + json.abbreviateText() + " is not an object");
+    }
+  }
+
   private void readEnvelope() {
+    requireObject("event");
     json.beginObject();
     int start = json.position();
     boolean hasData = false;
@@ -84,24 +104,20 @@ final class EventsParser {
         EventTimes.applyTime(json.text(), json.textOffset(), json.textLength(), sink);
       } else if (isName(SAMPLE_RATE)) {
         json.readValueAsText();
-        boolean isOne = json.textLength() == 1 && json.text()[json.textOffset()] == '1';
-        builder.setSampleRate(isOne ? 1 : parseSampleRate(json.abbreviateText()));
+        builder.setSampleRate(
+            SampleRates.parseRate(json.text(), json.textOffset(), json.textLength()));
       } else {
         json.skipValue();
       }
     }
     if (!hasData) {
-      throw new InvalidInputException("\"data\" is missing; it must be an object of fields");
+      throw new InvalidEventException("\"data\" is missing; it must be an object of fields");
     }
     sink.endEvent(json.position() - start);
   }
 
   private void readFields() {
-    if (json.peekByte() != '{') {
-      json.readCompactValue();
-      throw new InvalidInputException(
-          "data " + json.abbreviateText() + " is not an object of fields");
-    }
+    requireObject("data");
     for (json.beginObject(); json.beginNextName(); ) {
       int field = readFieldName();
       switch (json.peekByte()) {
@@ -130,19 +146,30 @@ final class EventsParser {
   private void readString(int field) {
     json.readString();
     sink.putString(field, json.text(), json.textOffset(), json.textLength());
-    if (field == spanIdField && json.textLength() > 0) {
-      sink.markSelfIdentifying();
+    if (field <= parentIdField && !sink.identity().isSelfIdentifying()) {
+      recordSpanId(field);
+    }
+  }
+
+  private void recordSpanId(int field) {
+    if (!SpanIds.isValidId(json.text(), json.textOffset(), json.textLength())) {
+      return;
+    }
+    if (field == spanIdField) {
+      sink.identity().markSelfIdentifying();
+    } else {
+      sink.identity()
+          .setEnclosingSpan(
+              Hashing.xxh3_64().hashBytesToLong(json.text(), json.textOffset(), json.textLength()));
     }
   }
 
   private void readPossiblyNonFiniteNumber(int field) {
-    for (String literal : NON_FINITE_LITERALS) {
-      if (json.skipLiteral(literal)) {
-        builder.putDouble(field, Double.parseDouble(literal));
-        return;
-      }
+    if (json.readNonFiniteNumber()) {
+      builder.putDouble(field, json.parseDouble());
+    } else {
+      readNumber(field);
     }
-    readNumber(field);
   }
 
   private void readNumber(int field) {
@@ -175,19 +202,5 @@ final class EventsParser {
       }
     }
     return true;
-  }
-
-  /** Clients send 0 or nothing for an event that was not sampled. */
-  private static int parseSampleRate(String text) {
-    try {
-      int rate = text.isBlank() ? 0 : new BigDecimal(text.strip()).intValueExact();
-      if (rate >= 0) {
-        return Math.max(1, rate);
-      }
-    } catch (NumberFormatException | ArithmeticException _) {
-      // Reported below.
-    }
-    throw new InvalidInputException(
-        "samplerate \"%s\" is not an integer from 1 to %d".formatted(text, Integer.MAX_VALUE));
   }
 }

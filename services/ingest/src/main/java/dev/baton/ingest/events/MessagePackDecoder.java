@@ -5,7 +5,9 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
 import dev.baton.ingest.decode.Limits;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.decode.Slice;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -18,7 +20,7 @@ import org.msgpack.core.MessageUnpacker;
 
 /**
  * Converts MessagePack to JSON for {@code jsonDecoder}, so that both encodings share one mapping to
- * events. Timestamps become RFC 3339 strings, and binary values become Base64.
+ * events. Timestamps become RFC 3339 strings, and binary values and other extensions become Base64.
  */
 public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecoder {
   /** The batch, the event and its data enclose a field's value. */
@@ -35,7 +37,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
             MessagePack.newDefaultUnpacker(body.array(), body.offset(), body.length());
         JsonGenerator output =
             Json.MAPPER.createGenerator(sink.transcodedBody()).setRootValueSeparator(null)) {
-      new Transcoder(body, input, output).copyValue(-ENVELOPE_DEPTH);
+      new Transcoder(body, input, output, sink.rejections()).copyValue(-ENVELOPE_DEPTH);
       if (input.hasNext()) {
         throw new InvalidInputException(
             "the body continues after its MessagePack value, at byte " + input.getTotalReadBytes());
@@ -49,8 +51,41 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
   }
 
   /** Writes the punctuation itself, because the generator takes names only as strings. */
-  private record Transcoder(Slice body, MessageUnpacker input, JsonGenerator output) {
+  private static final class Transcoder {
+    private final Slice body;
+    private final MessageUnpacker input;
+    private final JsonGenerator output;
+    private final Rejections rejections;
+
+    /** The index in the batch of the current event, or -1 if the body is no batch. */
+    private int eventIndex = -1;
+
+    Transcoder(Slice body, MessageUnpacker input, JsonGenerator output, Rejections rejections) {
+      this.body = body;
+      this.input = input;
+      this.output = output;
+      this.rejections = rejections;
+    }
+
+    /** Replaces an invalid value by an empty string, and rejects its event. */
     void copyValue(int depth) throws IOException {
+      try {
+        copyValidValue(depth);
+      } catch (InvalidEventException e) {
+        rejectEvent(e);
+      }
+    }
+
+    private void rejectEvent(InvalidEventException cause) throws IOException {
+      if (eventIndex < 0) {
+        throw cause;
+      }
+      rejections.addPart(eventIndex, 1, cause);
+      output.writeString("");
+    }
+
+    /** Consumes an invalid value, and writes nothing of it, before it throws. */
+    private void copyValidValue(int depth) throws IOException {
       MessageFormat format = input.getNextFormat();
       switch (format.getValueType()) {
         case NIL -> {
@@ -75,13 +110,32 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
         case MAP -> copyMap(depth);
         case EXTENSION -> {
           ExtensionTypeHeader header = input.unpackExtensionTypeHeader();
-          if (!header.isTimestampType()) {
-            throw new InvalidInputException(
-                "MessagePack extension type " + header.getType() + " is not supported");
+          if (header.isTimestampType()) {
+            output.writeString(input.unpackTimestamp(header).toString());
+          } else {
+            output.writeBinary(body.array(), skipPayload(header.getLength()), header.getLength());
           }
-          output.writeString(input.unpackTimestamp(header).toString());
         }
       }
+    }
+
+    private void copyKey(int depth) throws IOException {
+      switch (input.getNextFormat().getValueType()) {
+        case STRING, BINARY -> copyString();
+        case NIL, BOOLEAN, INTEGER, FLOAT -> output.writeString(input.unpackValue().toString());
+        case EXTENSION -> copyValue(depth);
+        case ARRAY, MAP -> {
+          input.skipValue();
+          throw new InvalidEventException("the key of a map is an array or a map");
+        }
+      }
+    }
+
+    private void checkDepth(int depth) throws IOException {
+      if (depth >= Limits.MAX_NESTING_DEPTH) {
+        input.skipValue();
+      }
+      Limits.checkNestingDepth(depth);
     }
 
     private void copyString() throws IOException {
@@ -90,10 +144,11 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
     }
 
     private void copyArray(int depth) throws IOException {
-      Limits.checkNestingDepth(depth);
+      checkDepth(depth);
       int count = input.unpackArrayHeader();
       output.writeRaw('[');
       for (int i = 0; i < count; i++) {
+        eventIndex = depth == -ENVELOPE_DEPTH ? i : eventIndex;
         writeSeparator(i);
         copyValue(depth + 1);
       }
@@ -101,12 +156,16 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
     }
 
     private void copyMap(int depth) throws IOException {
-      Limits.checkNestingDepth(depth);
+      checkDepth(depth);
       int count = input.unpackMapHeader();
       output.writeRaw('{');
       for (int i = 0; i < count; i++) {
         writeSeparator(i);
-        copyString();
+        try {
+          copyKey(depth);
+        } catch (InvalidEventException e) {
+          rejectEvent(e);
+        }
         output.writeRaw(':');
         copyValue(depth + 1);
       }
@@ -127,8 +186,8 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
       if (length > body.end() - offset) {
         throw new MessageInsufficientBufferException();
       }
-      Limits.checkValueSize(length);
       input.readPayloadAsReference(length);
+      Limits.checkValueSize(length);
       return offset;
     }
   }

@@ -7,16 +7,21 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.Slice;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /**
- * A validating pull parser for RFC 8259 that allocates nothing per token. After a name, string or
- * number, {@link #text()} holds its UTF-8 bytes until the next read; they are not checked for valid
- * UTF-8. Syntax errors are {@link InvalidInputException}s.
+ * A validating pull parser for RFC 8259, plus NaN and the infinities, that allocates nothing per
+ * token. After a name, string or number, {@link #text()} holds its UTF-8 bytes until the next read;
+ * they are not checked for valid UTF-8. Syntax errors are {@link InvalidInputException}s.
  */
 public final class JsonReader {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final int MAX_QUOTED_BYTES = 60;
   private static final int MAX_LONG_DIGITS = 19;
+
+  /** These are not JSON, but Python's encoder writes them. */
+  private static final List<String> NON_FINITE_LITERALS = List.of("NaN", "Infinity", "-Infinity");
 
   private final byte[] input;
   private final int start;
@@ -220,8 +225,62 @@ public final class JsonReader {
     return true;
   }
 
+  /** Consumes NaN or an infinity, if it is next, and makes it the current text. */
+  public boolean readNonFiniteNumber() {
+    peekByte();
+    for (String literal : NON_FINITE_LITERALS) {
+      if (skipLiteral(literal)) {
+        setText(false, position - literal.length(), literal.length());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Skips a value that is within the limits of an event. */
   public void skipValue() {
     skipNestedValue(0);
+  }
+
+  /** Returns to an earlier {@link #position()}, at which a value begins. */
+  public void rewindTo(int valueStart) {
+    position = valueStart;
+    isFirstInContainer = false;
+  }
+
+  /** Skips a value of any size and depth, without checking its escape sequences. */
+  public void skipUnlimitedValue() {
+    BitSet isObjectByDepth = new BitSet();
+    int depth = 0;
+    do {
+      byte first = peekByte();
+      if (first == '{' || first == '[') {
+        isObjectByDepth.set(++depth, first == '{');
+        position++;
+        isFirstInContainer = true;
+      } else if (first == '"') {
+        skipString();
+      } else {
+        skipValue();
+      }
+      while (depth > 0 && !(isObjectByDepth.get(depth) ? skipNextName() : advanceToElement())) {
+        depth--;
+      }
+    } while (depth > 0);
+  }
+
+  private boolean skipNextName() {
+    boolean hasName = advanceInContainer('}', "',' or '}'");
+    if (hasName) {
+      skipString();
+      consumeByte(':', "':'");
+    }
+    return hasName;
+  }
+
+  private void skipString() {
+    consumeByte('"', "a string");
+    position = findClosingQuote(JsonStrings.findSpecialByte(input, position, end)) + 1;
   }
 
   /** Reads any value, and makes its JSON, without white space, the current text. */
@@ -284,11 +343,16 @@ public final class JsonReader {
       case '"' -> readString();
       case 't', 'f' -> readBoolean();
       case 'n' -> skipNull();
+      case 'N', 'I', '-' -> {
+        if (!readNonFiniteNumber()) {
+          readNumber();
+        }
+      }
       default -> readNumber();
     }
   }
 
-  private void readEscapedString(int firstSpecial) {
+  private int findClosingQuote(int firstSpecial) {
     int special = firstSpecial;
     while (special < end && input[special] == '\\') {
       special = JsonStrings.findSpecialByte(input, special + 2, end);
@@ -297,6 +361,11 @@ public final class JsonReader {
       position = special;
       throw createSyntaxError("a closing quote or an escaped control character");
     }
+    return special;
+  }
+
+  private void readEscapedString(int firstSpecial) {
+    int special = findClosingQuote(firstSpecial);
     int length =
         JsonStrings.unescapeText(input, position, special, reserveScratch(special - position));
     if (length < 0) {
@@ -356,10 +425,11 @@ public final class JsonReader {
     textLength = length;
   }
 
+  /** Has space for twice {@code length}, because quotes make a non-finite number longer. */
   private byte[] reserveScratch(int length) {
-    if (length > scratch.length) {
-      Limits.checkValueSize(length);
-      scratch = new byte[Math.max(256, 2 * length)];
+    Limits.checkValueSize(length);
+    if (2 * length > scratch.length) {
+      scratch = new byte[Math.max(256, 3 * length)];
     }
     return scratch;
   }

@@ -79,7 +79,8 @@ final class JsonStrings {
 
   /**
    * Copies valid JSON to {@code output} without its white space, and returns the length. Unpaired
-   * surrogates become U+FFFD, because the parsers of readers may refuse them.
+   * surrogates become U+FFFD and non-finite numbers strings, because the parsers of readers may
+   * refuse them.
    */
   static int compactValue(byte[] input, int start, int end, byte[] output) {
     int length = 0;
@@ -91,6 +92,15 @@ final class JsonStrings {
         int escapeLength = copyEscape(input, index, end, output, length);
         index += escapeLength;
         length += escapeLength;
+      } else if (!isInString
+          && (value == 'N' || value == 'I' || (value == '-' && input[index + 1] == 'I'))) {
+        int literalLength =
+            (value == 'N' ? "NaN" : value == 'I' ? "Infinity" : "-Infinity").length();
+        output[length++] = '"';
+        System.arraycopy(input, index, output, length, literalLength);
+        index += literalLength;
+        length += literalLength;
+        output[length++] = '"';
       } else {
         if (isInString || value > ' ') {
           output[length++] = value;

@@ -2,16 +2,15 @@ package dev.baton.ingest.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import dev.baton.block.BlockBuilder;
-import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
 import dev.baton.ingest.decode.Limits;
-import java.time.Instant;
+import dev.baton.ingest.decode.SampleRates;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Copies values from the reader's position into the current event or scope.
@@ -21,23 +20,28 @@ import java.util.List;
  * tells that an attribute is ordinary.
  */
 final class FieldWriter {
-  static final int TRACE_ID_BYTES = 16;
-  static final int SPAN_ID_BYTES = 8;
+  /** The sample rate until an attribute sets one. */
+  static final int NO_SAMPLE_RATE = 0;
 
-  /** The offset of an ID that is absent. */
-  static final int NO_ID = -1;
+  /** What {@link #putId} found. */
+  enum IdStatus {
+    VALID,
+    ABSENT,
+    INVALID
+  }
 
+  private static final int[] NO_FIELDS = {};
   private static final String RENAMED_ATTRIBUTE_PREFIX = "attribute.";
   private static final byte[] SAMPLE_RATE = "sampleRate".getBytes(UTF_8);
   private static final byte[] CAPITALIZED_SAMPLE_RATE = "SampleRate".getBytes(UTF_8);
   private static final byte[] SERVICE_NAME = "service.name".getBytes(UTF_8);
-  private static final byte[] UNKNOWN_SERVICE = "unknown_service".getBytes(UTF_8);
-  private static final byte[] ZERO_ID = new byte[TRACE_ID_BYTES];
+  private static final String UNKNOWN_SERVICE = "unknown_service";
 
   private final ProtoReader input;
   private final EventSink sink;
   private final BlockBuilder builder;
   private final NestedValueWriter nestedValues;
+  private final String defaultDataset;
   private final int[] handles = new int[Field.COUNT];
   private final int sampleRateHandle;
   private final int capitalizedSampleRateHandle;
@@ -48,12 +52,16 @@ final class FieldWriter {
   /** By handle: the reserved fields that the current event has. */
   private int reservedFieldMask;
 
-  private int sampleRate = 1;
+  /** The fields with the values of the current data point, which are reserved too. */
+  private int[] measureFields = NO_FIELDS;
+
+  private int sampleRate = NO_SAMPLE_RATE;
   private int scopeSampleRate;
   private boolean isInResource;
 
-  /** {@code signalFields} are all fields that will be put. */
-  FieldWriter(ProtoReader input, EventSink sink, List<Field> signalFields) {
+  /** {@code signalFields} are all fields that will be put. {@code defaultDataset} may be empty. */
+  FieldWriter(ProtoReader input, EventSink sink, List<Field> signalFields, String defaultDataset) {
+    this.defaultDataset = defaultDataset;
     this.input = input;
     this.sink = sink;
     this.builder = sink.builder();
@@ -88,28 +96,58 @@ final class FieldWriter {
     sampleRate = outerSampleRate;
   }
 
+  /**
+   * Runs {@code decoder} at the start of the current message, and returns true. If the message is
+   * invalid, rejects the records that {@code recordCounter} finds in it, and returns false.
+   */
+  boolean decodeOrReject(Runnable decoder, IntSupplier recordCounter) {
+    int start = input.position();
+    int length = input.remainingBytes();
+    int outerSampleRate = sampleRate;
+    if (sink.rejections().containsPart(start)) {
+      return false;
+    }
+    try {
+      decoder.run();
+      return true;
+    } catch (InvalidEventException e) {
+      input.restoreMessage(start, length);
+      sink.rejectPart(start, recordCounter.getAsInt(), e);
+      sampleRate = outerSampleRate;
+      reservedFieldMask = 0;
+      measureFields = NO_FIELDS;
+      return false;
+    }
+  }
+
+  /** Renames the attributes of the current event that would replace one of {@code fields}. */
+  void reserveMeasures(int[] fields) {
+    measureFields = fields;
+  }
+
   void beginEvent() {
     scopeSampleRate = sampleRate;
     sink.beginEvent();
   }
 
   void endEvent(long sizeBytes) {
-    builder.setSampleRate(sampleRate);
+    builder.setSampleRate(Math.max(1, sampleRate));
     sink.endEvent(sizeBytes);
     sampleRate = scopeSampleRate;
     reservedFieldMask = 0;
+    measureFields = NO_FIELDS;
   }
 
-  /** Sets the event's time from unsigned nanoseconds. Zero means unknown, and has no effect. */
+  /** Sets the event's time, unless it is unknown: zero, or negative as Go's unset time is. */
   void setTime(long timeNs) {
     if (timeNs > 0) {
       sink.setTimeNs(timeNs);
-    } else if (timeNs < 0) {
-      sink.setTime(
-          Instant.ofEpochSecond(
-              Long.divideUnsigned(timeNs, 1_000_000_000),
-              Long.remainderUnsigned(timeNs, 1_000_000_000)));
     }
+  }
+
+  /** Returns the handle of a field whose value is a default, which an attribute may replace. */
+  int resolveDefaultField(Field field) {
+    return handles[field.index()];
   }
 
   /** Returns the handle of a field that the caller is about to put. */
@@ -133,37 +171,43 @@ final class FieldWriter {
     }
   }
 
-  /** Copies an ID as hexadecimal, and returns its offset; {@link #NO_ID} if it is empty or zero. */
-  int copyId(Field field, int expectedLength) {
-    int length = input.readLength();
-    int offset = input.skipBytes(length);
-    if (length != expectedLength && length != 0) {
-      throw new InvalidInputException(
-          "event %d: %s \"%s\" has %d bytes instead of %d"
-              .formatted(
-                  builder.rowCount(),
-                  field.fieldName,
-                  HexFormat.of().formatHex(input.array, offset, offset + Math.min(length, 32)),
-                  length,
-                  expectedLength));
+  /** Puts the ID that is {@code length} bytes at {@code offset} of the input, if it is valid. */
+  IdStatus putId(Field field, int offset, int length, int expectedLength) {
+    if (length == expectedLength) {
+      return putIdBytes(field, input.array, offset, length);
     }
-    if (Arrays.equals(input.array, offset, offset + length, ZERO_ID, 0, length)) {
-      return NO_ID;
+    if (OtlpIds.isAbsent(input.array, offset, length)) {
+      return IdStatus.ABSENT;
     }
-    putId(field, offset, length);
-    return offset;
+    byte[] id = OtlpIds.convertBytes(input.array, offset, length, expectedLength);
+    return id == null ? IdStatus.INVALID : putIdBytes(field, id, 0, id.length);
   }
 
-  /** Puts an ID that {@link #copyId} has read. */
-  void putId(Field field, int offset, int length) {
-    if (offset != NO_ID) {
-      builder.putHex(resolveField(field), input.array, offset, length);
+  /** Copies an ID that refers to another span or trace, and omits an invalid one. */
+  IdStatus copyId(Field field, int expectedLength) {
+    int length = input.readLength();
+    return putId(field, input.skipBytes(length), length, expectedLength);
+  }
+
+  private IdStatus putIdBytes(Field field, byte[] array, int offset, int length) {
+    if (OtlpIds.isAbsent(array, offset, length)) {
+      return IdStatus.ABSENT;
     }
+    builder.putHex(resolveField(field), array, offset, length);
+    return IdStatus.VALID;
+  }
+
+  private void selectDataset(String serviceName) {
+    String name = serviceName.isEmpty() ? UNKNOWN_SERVICE : serviceName;
+    byte[] dataset =
+        (name.startsWith(UNKNOWN_SERVICE) && !defaultDataset.isEmpty() ? defaultDataset : name)
+            .getBytes(UTF_8);
+    builder.setDataset(dataset, 0, dataset.length);
   }
 
   /** Copies the attributes of each Resource in the current message, and sets the dataset. */
   void copyResource(int resourceTag, int attributesTag) {
-    builder.setDataset(UNKNOWN_SERVICE, 0, UNKNOWN_SERVICE.length);
+    selectDataset("");
     isInResource = true;
     input.forEachMessage(resourceTag, () -> copyAttributes(attributesTag));
     isInResource = false;
@@ -233,7 +277,9 @@ final class FieldWriter {
       return false;
     }
     int field = sink.resolveField(array, start + 3, keyLength);
-    if (field <= serviceNameHandle || !copyScalar(field, array[member - 1], member, memberLength)) {
+    if (field <= serviceNameHandle
+        || isMeasure(field)
+        || !copyScalar(field, array[member - 1], member, memberLength)) {
       return false;
     }
     input.skipBytes(1 + length);
@@ -266,12 +312,12 @@ final class FieldWriter {
         input.seekField(NestedValueWriter.VALUE)
             || input.seekFieldFrom(start, NestedValueWriter.VALUE);
     int field = sink.resolveField(input.array, keyOffset, keyLength);
-    if (field <= serviceNameHandle) {
+    if (field <= serviceNameHandle || isMeasure(field)) {
       if (!acceptsSpecial) {
         input.exitMessage(outerLimit);
         return false;
       }
-      if ((reservedFieldMask & (1 << field)) != 0) {
+      if (isMeasure(field) || (reservedFieldMask & (1 << field)) != 0) {
         field =
             builder.resolveField(
                 (RENAMED_ATTRIBUTE_PREFIX + new String(input.array, keyOffset, keyLength, UTF_8))
@@ -289,41 +335,43 @@ final class FieldWriter {
     return true;
   }
 
+  private boolean isMeasure(int field) {
+    for (int measure : measureFields) {
+      if (measure == field) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Takes the dataset or the sample rate from an embedded AnyValue, without consuming it. */
   private void interpretValue(int field) {
     int start = input.position();
     int outerLimit = input.enterMessage();
     int tag = nestedValues.seekMember();
     if (field == sampleRateHandle || field == capitalizedSampleRateHandle) {
-      sampleRate = Math.clamp(Math.round(readNumber(tag)), 1, Integer.MAX_VALUE);
+      sampleRate = readSampleRate(tag);
     } else if (field == serviceNameHandle
         && isInResource
         && tag == NestedValueWriter.STRING_VALUE) {
       int length = input.readLength();
-      if (length > 0) {
-        sink.countText(length);
-        builder.setDataset(input.array, input.position(), length);
-      }
+      sink.countText(length);
+      selectDataset(new String(input.array, input.position(), length, UTF_8).strip());
     }
     input.exitMessage(outerLimit);
     input.rewindTo(start);
   }
 
-  /** Returns NaN for a member of an AnyValue that is neither a number nor the text of one. */
-  private double readNumber(int tag) {
-    try {
-      return switch (tag) {
-        case NestedValueWriter.INT_VALUE -> (double) input.readVarint();
-        case NestedValueWriter.DOUBLE_VALUE -> input.readDouble();
-        case NestedValueWriter.STRING_VALUE -> {
-          int length = input.readLength();
-          yield JavaDoubleParser.parseDouble(input.array, input.position(), length);
-        }
-        default -> Double.NaN;
-      };
-    } catch (NumberFormatException _) {
-      return Double.NaN;
-    }
+  private int readSampleRate(int tag) {
+    return switch (tag) {
+      case NestedValueWriter.INT_VALUE -> SampleRates.roundRate((double) input.readVarint());
+      case NestedValueWriter.DOUBLE_VALUE -> SampleRates.roundRate(input.readDouble());
+      case NestedValueWriter.STRING_VALUE -> {
+        int length = input.readLength();
+        yield SampleRates.parseRate(input.array, input.position(), length);
+      }
+      default -> 1;
+    };
   }
 
   private void copyAsBase64(int field) {

@@ -1,18 +1,15 @@
 package dev.baton.ingest.otlp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import dev.baton.common.InvalidInputException;
+import dev.baton.ingest.decode.InvalidEventException;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.OutputBuffer;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.json.JsonReader;
 import dev.baton.ingest.otlp.MessageSchema.FieldSchema;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
-import java.util.HexFormat;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Converts one OTLP/JSON request to protobuf wire format, in one pass. */
@@ -22,15 +19,22 @@ final class JsonTranscoder {
   private static final int MESSAGES_PER_LEVEL = 3;
 
   private static final int MAX_ENVELOPE_DEPTH = 12;
-  private static final int MAX_LONG_DIGITS = 19;
+
+  /** Each costs as much time as several valid records. */
+  private static final int MAX_FAULT_COUNT = 100_000;
 
   private final JsonReader json;
   private final OutputBuffer output;
+  private final ProtoWriter writer;
+  private final ScalarTranscoder scalars;
+  private int faultCount;
   private @Nullable String firstUnknownName;
 
   JsonTranscoder(Slice body, OutputBuffer output) {
     this.json = new JsonReader(body);
     this.output = output;
+    this.writer = new ProtoWriter(output);
+    this.scalars = new ScalarTranscoder(json, writer);
   }
 
   void copyRequest(MessageSchema schema) {
@@ -46,15 +50,43 @@ final class JsonTranscoder {
   private void copyFields(MessageSchema schema, int depth) {
     for (json.beginObject(); json.readNextName(); ) {
       FieldSchema field = schema.findField(json);
+      int valueStart = json.position();
+      int outputStart = output.size();
       if (field == null) {
-        if (firstUnknownName == null) {
-          firstUnknownName = json.abbreviateText();
-        }
-        json.skipValue();
+        skipUnknownMember(schema);
       } else if (!json.skipNull()) {
-        copyField(field, depth);
+        try {
+          copyField(field, depth);
+        } catch (InvalidEventException | InvalidInputException e) {
+          if (!schema.isRejectable() || ++faultCount > MAX_FAULT_COUNT) {
+            throw e;
+          }
+          output.setSize(outputStart);
+          replaceWithFault(valueStart, e);
+        }
       }
     }
+  }
+
+  private void skipUnknownMember(MessageSchema schema) {
+    if (firstUnknownName == null) {
+      firstUnknownName = json.abbreviateText();
+    }
+    json.skipUnlimitedValue();
+    if (schema.isRejectable()) {
+      writer.writeVarint(ProtoReader.UNKNOWN_MEMBER);
+      writer.writeVarint(0);
+    }
+  }
+
+  /** Makes the decoder reject the current message. Throws if the member is not valid JSON. */
+  private void replaceWithFault(int valueStart, RuntimeException fault) {
+    json.rewindTo(valueStart);
+    json.skipUnlimitedValue();
+    byte[] message = String.valueOf(fault.getMessage()).getBytes(UTF_8);
+    boolean isTooLarge = fault instanceof InvalidEventException invalid && invalid.isTooLarge();
+    writer.writeVarint(isTooLarge ? ProtoReader.OVERSIZED_MEMBER : ProtoReader.INVALID_MEMBER);
+    writer.writeBytes(message, 0, message.length);
   }
 
   private void copyField(FieldSchema field, int depth) {
@@ -68,23 +100,12 @@ final class JsonTranscoder {
   }
 
   private void copyValue(FieldSchema field, int depth) {
-    writeVarint(field.tag());
     MessageSchema messageType = field.messageType();
-    if (messageType != null) {
+    if (messageType == null) {
+      scalars.copyScalar(field);
+    } else {
+      writer.writeVarint(field.tag());
       copyMessage(messageType, depth + 1);
-      return;
-    }
-    try {
-      copyScalar(field);
-    } catch (IllegalArgumentException | ArithmeticException e) {
-      String expected =
-          isHexId(field) ? "hexadecimal ID" : field.type().name().toLowerCase(Locale.ROOT);
-      throw new InvalidInputException(
-          "%s \"%s\" is not a valid %s"
-              .formatted(field.descriptor().getJsonName(), json.abbreviateText(), expected),
-          e);
-    } catch (InvalidInputException e) {
-      throw new InvalidInputException(field.descriptor().getJsonName() + ": " + e.getMessage(), e);
     }
   }
 
@@ -106,98 +127,7 @@ final class JsonTranscoder {
     output.reserveBytes(shift);
     System.arraycopy(output.array(), start, output.array(), start + shift, length);
     output.setSize(start - 1);
-    writeVarint(length);
+    writer.writeVarint(length);
     output.setSize(start + shift + length);
-  }
-
-  private void copyScalar(FieldSchema field) {
-    switch (field.type()) {
-      case STRING -> {
-        json.readString();
-        writeBytes(json.text(), json.textOffset(), json.textLength());
-      }
-      case BYTES -> {
-        byte[] bytes = readBinary(field);
-        writeBytes(bytes, 0, bytes.length);
-      }
-      case BOOL -> writeVarint(json.readBoolean() ? 1 : 0);
-      case ENUM -> writeVarint(readEnum(field));
-      case INT32, INT64 -> writeVarint(readInteger(false));
-      case UINT32, UINT64 -> writeVarint(readInteger(true));
-      case SINT32, SINT64 -> writeVarint(CodedOutputStream.encodeZigZag64(readInteger(false)));
-      case FIXED32, SFIXED32 -> writeFixed(readInteger(false), Integer.BYTES);
-      case FIXED64 -> writeFixed(readInteger(true), Long.BYTES);
-      case SFIXED64 -> writeFixed(readInteger(false), Long.BYTES);
-      case DOUBLE -> {
-        json.readValueAsText();
-        writeFixed(Double.doubleToLongBits(json.parseDouble()), Long.BYTES);
-      }
-      case FLOAT, GROUP, MESSAGE ->
-          throw new IllegalStateException("OTLP has no scalar of type " + field.type());
-    }
-  }
-
-  private byte[] readBinary(FieldSchema field) {
-    json.readString();
-    Limits.checkValueSize(json.textLength());
-    String text =
-        new String(json.text(), json.textOffset(), json.textLength(), StandardCharsets.ISO_8859_1);
-    return isHexId(field)
-        ? HexFormat.of().parseHex(text)
-        : Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
-  }
-
-  /** OTLP departs from protobuf's JSON mapping for trace and span IDs. */
-  private static boolean isHexId(FieldSchema field) {
-    return field.descriptor().getName().endsWith("_id");
-  }
-
-  private long readEnum(FieldSchema field) {
-    boolean isName = json.peekByte() == '"';
-    json.readValueAsText();
-    EnumValueDescriptor value =
-        isName ? field.descriptor().getEnumType().findValueByName(json.abbreviateText()) : null;
-    return value != null ? value.getNumber() : parseInteger(false);
-  }
-
-  private long readInteger(boolean isUnsigned) {
-    json.readValueAsText();
-    return parseInteger(isUnsigned);
-  }
-
-  private long parseInteger(boolean isUnsigned) {
-    boolean hasOnlyDigits = json.textLength() > 0;
-    long value = 0;
-    for (int i = 0; i < json.textLength(); i++) {
-      int digit = json.text()[json.textOffset() + i] - '0';
-      hasOnlyDigits &= digit >= 0 && digit <= 9;
-      value = value * 10 + digit;
-    }
-    if (hasOnlyDigits && json.textLength() <= MAX_LONG_DIGITS && value >= 0) {
-      return value;
-    }
-    String text = json.abbreviateText();
-    return isUnsigned && (hasOnlyDigits || text.startsWith("-"))
-        ? Long.parseUnsignedLong(text)
-        : new BigDecimal(text).longValueExact();
-  }
-
-  private void writeBytes(byte[] bytes, int offset, int length) {
-    writeVarint(length);
-    output.write(bytes, offset, length);
-  }
-
-  private void writeVarint(long value) {
-    long rest = value;
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      output.write((int) rest | 0x80);
-    }
-    output.write((int) rest);
-  }
-
-  private void writeFixed(long value, int byteCount) {
-    for (int i = 0; i < byteCount; i++) {
-      output.write((int) (value >>> (8 * i)));
-    }
   }
 }

@@ -19,6 +19,17 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
   private static final int SPAN_ID = 10 * FIELD + BYTES;
   private static final int OBSERVED_TIME = 11 * FIELD + FIXED64;
   private static final int EVENT_NAME = 12 * FIELD + BYTES;
+  private static final long READ_FIELD_MASK =
+      ProtoReader.createFieldMask(
+          TIME,
+          SEVERITY_NUMBER,
+          SEVERITY_TEXT,
+          BODY,
+          ATTRIBUTES,
+          TRACE_ID,
+          SPAN_ID,
+          OBSERVED_TIME,
+          EVENT_NAME);
 
   private static final int NUMBERS_PER_SEVERITY = 4;
   private static final List<byte[]> SEVERITIES =
@@ -26,6 +37,10 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
 
   @Override
   public void decodeRecord(int sharedBytes) {
+    fields.decodeOrReject(() -> copyRecord(sharedBytes), () -> 1);
+  }
+
+  private void copyRecord(int sharedBytes) {
     int start = input.position();
     long timeNs = 0;
     long observedTimeNs = 0;
@@ -40,13 +55,13 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
         case SEVERITY_NUMBER -> putSeverity((int) input.readVarint());
         case SEVERITY_TEXT -> fields.copyString(Field.SEVERITY_TEXT);
         case BODY -> fields.copyAnyValue(fields.resolveField(Field.BODY));
-        case TRACE_ID -> copyValidId(Field.TRACE_ID, FieldWriter.TRACE_ID_BYTES);
+        case TRACE_ID -> fields.copyId(Field.TRACE_ID, OtlpIds.TRACE_ID_BYTES);
         case SPAN_ID -> copySpanId();
         case EVENT_NAME -> fields.copyString(Field.EVENT_NAME);
-        default -> input.skipField(tag);
+        default -> input.skipUnreadField(tag, READ_FIELD_MASK, "log record");
       }
     }
-    fields.setTime(timeNs != 0 ? timeNs : observedTimeNs);
+    fields.setTime(timeNs > 0 ? timeNs : observedTimeNs);
     if (!hasCopiedAttributes) {
       input.rewindTo(start);
       fields.copyAttributes(ATTRIBUTES);
@@ -55,21 +70,9 @@ record LogDecoder(ProtoReader input, FieldWriter fields, EventSink sink) impleme
   }
 
   private void copySpanId() {
-    if (copyValidId(Field.PARENT_ID, FieldWriter.SPAN_ID_BYTES)) {
-      sink.markSelfIdentifying();
+    if (fields.copyId(Field.PARENT_ID, OtlpIds.SPAN_ID_BYTES) == FieldWriter.IdStatus.VALID) {
+      sink.identity().setEnclosingSpan(input.getFixed64(input.position() - Long.BYTES));
     }
-  }
-
-  /** Returns false for an invalid ID, which OTLP defines as a record without a trace or span. */
-  private boolean copyValidId(Field field, int expectedLength) {
-    int start = input.position();
-    int length = input.readLength();
-    if (length != expectedLength) {
-      input.skipBytes(length);
-      return false;
-    }
-    input.rewindTo(start);
-    return fields.copyId(field, expectedLength) != FieldWriter.NO_ID;
   }
 
   private void putSeverity(int number) {

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.baton.ingest.json.JsonReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,21 @@ final class MessageSchema {
       FieldDescriptor descriptor,
       @Nullable MessageSchema messageType) {}
 
+  private static final Set<String> REJECTABLE_TYPES =
+      Set.of("Resource", "InstrumentationScope", "Span", "Event", "Link", "LogRecord", "Metric");
+
+  private final boolean isRejectable;
   private FieldSchema[] fields = {};
 
-  private MessageSchema() {}
+  private MessageSchema(Descriptor type) {
+    isRejectable =
+        REJECTABLE_TYPES.contains(type.getName()) || type.getName().endsWith("DataPoint");
+  }
+
+  /** Returns whether the decoders can reject a message of this type, and continue with the next. */
+  boolean isRejectable() {
+    return isRejectable;
+  }
 
   static MessageSchema buildSchema(Descriptor root) {
     return buildOnce(root, new HashMap<>());
@@ -46,7 +59,7 @@ final class MessageSchema {
   private static MessageSchema buildOnce(Descriptor type, Map<Descriptor, MessageSchema> built) {
     MessageSchema schema = built.get(type);
     if (schema == null) {
-      schema = new MessageSchema();
+      schema = new MessageSchema(type);
       built.put(type, schema);
       schema.fields =
           Stream.concat(
@@ -55,8 +68,28 @@ final class MessageSchema {
                   type.getFields().stream()
                       .map(field -> describeField(field.getName(), field, built)))
               .toArray(FieldSchema[]::new);
+      schema.fields =
+          Stream.concat(
+                  Stream.of(schema.fields),
+                  Stream.of(schema.fields)
+                      .filter(field -> field.descriptor().getName().startsWith("scope"))
+                      .flatMap(MessageSchema::listRetiredSpellings))
+              .toArray(FieldSchema[]::new);
     }
     return schema;
+  }
+
+  /** Before OTLP 0.15, a scope was called an instrumentation library. */
+  private static Stream<FieldSchema> listRetiredSpellings(FieldSchema field) {
+    return Stream.of("instrumentationLibrary", "instrumentation_library")
+        .map(prefix ->
+            new FieldSchema(
+                new String(field.name(), UTF_8).replace("scope", prefix).getBytes(UTF_8),
+                field.isRepeated() ? RequestDecoder.RETIRED_SCOPE_GROUPS : field.tag(),
+                field.type(),
+                field.isRepeated(),
+                field.descriptor(),
+                field.messageType()));
   }
 
   private static FieldSchema describeField(

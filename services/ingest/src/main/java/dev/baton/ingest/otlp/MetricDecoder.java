@@ -8,9 +8,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import dev.baton.block.BlockBuilder;
-import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Maps each data point of a metric to one event. */
 final class MetricDecoder implements RecordDecoder {
@@ -18,11 +19,19 @@ final class MetricDecoder implements RecordDecoder {
   private static final int DESCRIPTION = 2 * FIELD + BYTES;
   private static final int UNIT = 3 * FIELD + BYTES;
   private static final int METADATA = 12 * FIELD + BYTES;
+  private static final long READ_FIELD_MASK =
+      ProtoReader.createFieldMask(
+          IntStream.concat(
+                  IntStream.of(NAME, DESCRIPTION, UNIT, METADATA),
+                  MetricType.BY_TAG.keySet().stream().mapToInt(tag -> tag))
+              .toArray());
 
   private static final int DATA_POINTS = 1 * FIELD + BYTES;
   private static final int TEMPORALITY = 2 * FIELD + VARINT;
   private static final int IS_MONOTONIC = 3 * FIELD + VARINT;
 
+  private static final int DELTA_TEMPORALITY = 1;
+  private static final int POINT_RETIRED_LABELS = 1 * FIELD + BYTES;
   private static final int POINT_START_TIME = 2 * FIELD + FIXED64;
   private static final int POINT_TIME = 3 * FIELD + FIXED64;
 
@@ -38,8 +47,15 @@ final class MetricDecoder implements RecordDecoder {
   private final EventSink sink;
   private final BlockBuilder builder;
   private final MetricJsonWriter lists;
+  private final boolean isSignalCertain;
 
-  MetricDecoder(ProtoReader input, FieldWriter fields, EventSink sink) {
+  // Of the current metric.
+  private String name = "";
+  private int metricBytes;
+  private boolean isDelta;
+
+  MetricDecoder(ProtoReader input, FieldWriter fields, EventSink sink, boolean isSignalCertain) {
+    this.isSignalCertain = isSignalCertain;
     this.input = input;
     this.fields = fields;
     this.sink = sink;
@@ -51,11 +67,9 @@ final class MetricDecoder implements RecordDecoder {
   public void decodeRecord(int sharedBytes) {
     int start = input.position();
     fields.runInScope(() -> {
-      int metricBytes = copyMetricFields();
-      input.rewindTo(start);
-      fields.copyAttributes(METADATA);
-      input.rewindTo(start);
-      String name = readName();
+      if (!fields.decodeOrReject(this::copyHeader, this::countRecords)) {
+        return;
+      }
       input.rewindTo(start);
       while (input.hasRemaining()) {
         int tag = input.readTag();
@@ -63,43 +77,83 @@ final class MetricDecoder implements RecordDecoder {
         if (type == null) {
           input.skipField(tag);
         } else {
-          decodePoints(name, type, sharedBytes + metricBytes);
+          decodePoints(type, sharedBytes + metricBytes);
         }
       }
     });
   }
 
-  /** Returns the size of the metric without its data points. */
-  private int copyMetricFields() {
-    int metricBytes = 0;
+  private void copyHeader() {
+    int start = input.position();
+    copyMetricFields();
+    input.rewindTo(start);
+    fields.copyAttributes(METADATA);
+    input.rewindTo(start);
+    name = readName();
+    if (name.isEmpty() && input.position() > start && !isSignalCertain) {
+      throw new InvalidEventException(
+          "a metric has no name; the record may belong to another signal");
+    }
+  }
+
+  /** Counts a metric of an unknown type as one data point. */
+  @Override
+  public int countRecords() {
+    int start = input.position();
+    int count = 0;
+    for (int tag : MetricType.BY_TAG.keySet()) {
+      input.rewindTo(start);
+      count += input.countMessages(tag, DATA_POINTS);
+    }
+    return Math.max(1, count);
+  }
+
+  /** Also measures the metric without its data points. */
+  private void copyMetricFields() {
+    metricBytes = 0;
+    boolean hasKnownType = false;
+    boolean hasUnknownField = false;
     while (input.hasRemaining()) {
       int fieldStart = input.position();
       int tag = input.readTag();
+      if (MetricType.BY_TAG.containsKey(tag)) {
+        hasKnownType = true;
+        input.skipField(tag);
+        continue;
+      }
       switch (tag) {
         case NAME -> fields.copyString(Field.METRIC_NAME);
         case DESCRIPTION -> fields.copyString(Field.METRIC_DESCRIPTION);
         case UNIT -> fields.copyString(Field.METRIC_UNIT);
-        default -> input.skipField(tag);
+        case METADATA -> input.skipField(tag);
+        default -> {
+          input.skipUnreadField(tag, READ_FIELD_MASK, "metric");
+          hasUnknownField = true;
+        }
       }
-      metricBytes += MetricType.BY_TAG.containsKey(tag) ? 0 : input.position() - fieldStart;
+      metricBytes += input.position() - fieldStart;
     }
-    return metricBytes;
+    if (hasUnknownField && !hasKnownType) {
+      throw new InvalidEventException(
+          "a metric is not a gauge, sum, histogram, exponential histogram or summary of OTLP 1");
+    }
   }
 
   private String readName() {
     int length = input.seekField(NAME) ? input.readLength() : 0;
     if (length > MAX_NAME_BYTES) {
-      throw new InvalidInputException(
+      throw new InvalidEventException(
           "a metric name has %d bytes; the limit is %d".formatted(length, MAX_NAME_BYTES));
     }
     return new String(input.array, input.position(), length, UTF_8);
   }
 
-  private void decodePoints(String name, MetricType type, int sharedBytes) {
+  private void decodePoints(MetricType type, int sharedBytes) {
     int outerLimit = input.enterMessage();
     int start = input.position();
     fields.putConstant(Field.METRIC_TYPE, type.name().getBytes(UTF_8));
     long temporality = input.seekFieldFrom(start, TEMPORALITY) ? input.readVarint() : 0;
+    isDelta = temporality == DELTA_TEMPORALITY;
     if (temporality >= 1 && temporality <= TEMPORALITIES.size()) {
       fields.putConstant(Field.METRIC_TEMPORALITY, TEMPORALITIES.get((int) temporality - 1));
     }
@@ -112,17 +166,24 @@ final class MetricDecoder implements RecordDecoder {
       measureFields[i] = sink.resolveField(fieldName, 0, fieldName.length);
     }
     input.rewindTo(start);
-    input.forEachMessage(DATA_POINTS, () -> decodePoint(type, measureFields, sharedBytes));
+    input.forEachMessage(
+        DATA_POINTS,
+        () -> fields.decodeOrReject(() -> decodePoint(type, measureFields, sharedBytes), () -> 1));
     input.exitMessage(outerLimit);
   }
 
   private void decodePoint(MetricType type, int[] measureFields, int sharedBytes) {
     int start = input.position();
     fields.beginEvent();
-    fields.setTime(input.seekFieldFrom(start, POINT_TIME) ? input.readFixed64() : 0);
+    if (type.attributesTag() != POINT_RETIRED_LABELS && input.seekField(POINT_RETIRED_LABELS)) {
+      throw new InvalidEventException(
+          "a data point has labels, which OTLP 1 replaced by attributes");
+    }
+    long timeNs = input.seekFieldFrom(start, POINT_TIME) ? input.readFixed64() : 0;
+    fields.setTime(timeNs);
     long startTimeNs = input.seekFieldFrom(start, POINT_START_TIME) ? input.readFixed64() : 0;
-    if (startTimeNs != 0) {
-      putUnsigned(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
+    if (startTimeNs > 0) {
+      builder.putLong(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
     }
     long flags = input.seekFieldFrom(start, type.flagsTag()) ? input.readVarint() : 0;
     if ((flags & NO_RECORDED_VALUE) == 0) {
@@ -140,8 +201,12 @@ final class MetricDecoder implements RecordDecoder {
               json -> lists.writeExemplars(json, type.exemplarsTag()));
     }
     input.rewindTo(start);
+    fields.reserveMeasures(measureFields);
     fields.copyAttributes(type.attributesTag());
-    sink.markSelfIdentifying();
+    // A series has one value at a time and one delta for an interval, but increments may coincide.
+    if (timeNs > 0 && (!isDelta || (startTimeNs > 0 && startTimeNs < timeNs))) {
+      sink.identity().markSelfIdentifying();
+    }
     fields.endEvent(sharedBytes + input.position() - start);
   }
 

@@ -9,8 +9,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.OutputBuffer;
+import dev.baton.ingest.decode.SizeLimitException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -49,18 +51,29 @@ final class NestedValueWriter {
   }
 
   void putJson(int field, JsonSource source) {
+    OutputBuffer text = renderJson(source);
+    int length = text.size();
+    text.setSize(0);
+    sink.putJson(field, text.array(), 0, length);
+  }
+
+  private OutputBuffer renderJson(JsonSource source) {
     try {
-      if (generator == null) {
-        generator =
-            Json.MAPPER
-                .createGenerator(new OutputBuffer("a nested value", 2 * Limits.MAX_EVENT_BYTES))
-                .setRootValueSeparator(null);
-      }
-      source.writeValue(generator);
-      generator.flush();
-      OutputBuffer text = (OutputBuffer) generator.getOutputTarget();
-      sink.putJson(field, text.array(), 0, text.size());
-      text.setSize(0);
+      JsonGenerator json =
+          generator != null
+              ? generator
+              : Json.MAPPER
+                  .createGenerator(new OutputBuffer("a nested value", 2 * Limits.MAX_EVENT_BYTES))
+                  .setRootValueSeparator(null);
+      // A generator that a fault leaves inside a value is not used again.
+      generator = null;
+      source.writeValue(json);
+      json.flush();
+      generator = json;
+      return (OutputBuffer) json.getOutputTarget();
+    } catch (SizeLimitException _) {
+      throw InvalidEventException.ofSize(
+          "a nested value exceeds the limit for an event, " + Limits.MAX_EVENT_BYTES + " bytes");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,10 +1,14 @@
 package dev.baton.ingest.otlp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.common.InvalidInputException;
+import dev.baton.ingest.decode.InvalidEventException;
 import dev.baton.ingest.decode.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A cursor over protobuf wire format. Unlike {@code CodedInputStream} it can return to an earlier
@@ -18,6 +22,13 @@ final class ProtoReader {
   static final int BYTES = 2;
   static final int FIXED32 = 5;
 
+  // JsonTranscoder marks a record with these fields, whose numbers protobuf forbids in schemas. The
+  // first two hold the message of a fault, which is thrown when the field is skipped.
+  static final int INVALID_MEMBER = 19_000 * FIELD + BYTES;
+  static final int OVERSIZED_MEMBER = 19_001 * FIELD + BYTES;
+  static final int UNKNOWN_MEMBER = 19_002 * FIELD + BYTES;
+
+  private static final int MAX_FAULT_BYTES = 300;
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -156,7 +167,68 @@ final class ProtoReader {
     }
   }
 
+  /** Returns the number of messages at the path {@code tags} in the rest of the current message. */
+  int countMessages(int... tags) {
+    int count = 0;
+    while (hasRemaining()) {
+      int tag = readTag();
+      if (tag == tags[0]) {
+        int outerLimit = enterMessage();
+        count += tags.length == 1 ? 1 : countMessages(Arrays.copyOfRange(tags, 1, tags.length));
+        exitMessage(outerLimit);
+      } else {
+        skipValue(tag);
+      }
+    }
+    return count;
+  }
+
+  /** Makes a message current again, after a read inside it has thrown. */
+  void restoreMessage(int messageStart, int length) {
+    position = messageStart;
+    limit = messageStart + length;
+  }
+
+  /** Returns the set of the field numbers of {@code tags}, which are below 64, as bits. */
+  static long createFieldMask(int... tags) {
+    return Arrays.stream(tags).mapToLong(tag -> 1L << (tag / FIELD)).sum();
+  }
+
+  /**
+   * Skips a field that the decoder of a record does not read. A number in {@code readFieldMask}
+   * then has the wrong wire type, which shows that the message is not a {@code recordType}.
+   */
+  void skipUnreadField(int tag, long readFieldMask, String recordType) {
+    int number = tag >>> 3;
+    if (number < Long.SIZE && (readFieldMask & (1L << number)) != 0) {
+      throw new InvalidEventException(
+          "field "
+              + number
+              + " of a "
+              + recordType
+              + " has wire type "
+              + (tag & 7)
+              + "; the record may belong to another signal");
+    }
+    skipField(tag);
+  }
+
   void skipField(int tag) {
+    if (tag == INVALID_MEMBER || tag == OVERSIZED_MEMBER) {
+      throw readFault(tag);
+    }
+    skipValue(tag);
+  }
+
+  private InvalidEventException readFault(int tag) {
+    int length = Math.min(readLength(), MAX_FAULT_BYTES);
+    String message = new String(array, position, length, UTF_8);
+    return tag == OVERSIZED_MEMBER
+        ? InvalidEventException.ofSize(message)
+        : new InvalidEventException(message);
+  }
+
+  private void skipValue(int tag) {
     if (tag >>> 3 == 0) {
       throw createError("field number 0 is invalid");
     }

@@ -14,6 +14,11 @@ interface RecordDecoder {
    */
   void decodeRecord(int sharedBytes);
 
+  /** Returns how many spans, log records or data points the current message has. */
+  default int countRecords() {
+    return 1;
+  }
+
   /** Returns the UTF-8 bytes of each of {@code names}. */
   static List<byte[]> encodeNames(String... names) {
     return Stream.of(names).map(name -> name.getBytes(UTF_8)).toList();

@@ -40,13 +40,39 @@ public enum Signal implements BodyDecoder {
 
   @Override
   public void decodeBody(Slice body, EventSink sink) {
+    decodeRequest(body, sink, "", false);
+  }
+
+  /** Returns a decoder that gives {@code defaultDataset} to the events of unnamed services. */
+  public BodyDecoder withDefaultDataset(String defaultDataset) {
+    return new BodyDecoder() {
+      /** Omits the dataset, because release 0.1.0 does. */
+      @Override
+      public String getIdentity() {
+        return typeName;
+      }
+
+      @Override
+      public void decodeBody(Slice body, EventSink sink) {
+        decodeRequest(body, sink, defaultDataset, false);
+      }
+    };
+  }
+
+  /**
+   * Decodes protobuf.
+   *
+   * @param isSignalCertain whether the request was JSON. Protobuf has no names, so only a required
+   *     field tells some records from those of another signal.
+   */
+  void decodeRequest(Slice body, EventSink sink, String defaultDataset, boolean isSignalCertain) {
     ProtoReader input = new ProtoReader(body);
-    FieldWriter fields = new FieldWriter(input, sink, listFields());
+    FieldWriter fields = new FieldWriter(input, sink, listFields(), defaultDataset);
     RecordDecoder records =
         switch (this) {
-          case TRACES -> new SpanDecoder(input, fields, sink);
+          case TRACES -> new SpanDecoder(input, fields, sink, isSignalCertain);
           case LOGS -> new LogDecoder(input, fields, sink);
-          case METRICS -> new MetricDecoder(input, fields, sink);
+          case METRICS -> new MetricDecoder(input, fields, sink, isSignalCertain);
         };
     new RequestDecoder(input, fields, records).decodeRequest(typeName);
   }

@@ -1,8 +1,7 @@
 package dev.baton.ingest.otlp;
 
-import static dev.baton.ingest.otlp.FieldWriter.NO_ID;
-import static dev.baton.ingest.otlp.FieldWriter.SPAN_ID_BYTES;
-import static dev.baton.ingest.otlp.FieldWriter.TRACE_ID_BYTES;
+import static dev.baton.ingest.otlp.OtlpIds.SPAN_ID_BYTES;
+import static dev.baton.ingest.otlp.OtlpIds.TRACE_ID_BYTES;
 import static dev.baton.ingest.otlp.ProtoReader.BYTES;
 import static dev.baton.ingest.otlp.ProtoReader.FIELD;
 import static dev.baton.ingest.otlp.ProtoReader.FIXED64;
@@ -11,6 +10,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.block.BlockBuilder;
 import dev.baton.ingest.decode.EventSink;
+import dev.baton.ingest.decode.InvalidEventException;
+import dev.baton.ingest.otlp.FieldWriter.IdStatus;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Maps a span to one event, followed by one for each span event and then one for each link. */
@@ -27,6 +29,20 @@ final class SpanDecoder implements RecordDecoder {
   private static final int EVENTS = 11 * FIELD + BYTES;
   private static final int LINKS = 13 * FIELD + BYTES;
   private static final int STATUS = 15 * FIELD + BYTES;
+  private static final long READ_FIELD_MASK =
+      ProtoReader.createFieldMask(
+          TRACE_ID,
+          SPAN_ID,
+          TRACE_STATE,
+          PARENT_SPAN_ID,
+          NAME,
+          KIND,
+          START_TIME,
+          END_TIME,
+          ATTRIBUTES,
+          EVENTS,
+          LINKS,
+          STATUS);
 
   private static final int STATUS_MESSAGE = 2 * FIELD + BYTES;
   private static final int STATUS_CODE = 3 * FIELD + VARINT;
@@ -45,15 +61,21 @@ final class SpanDecoder implements RecordDecoder {
   private final ProtoReader input;
   private final FieldWriter fields;
   private final EventSink sink;
+  private final boolean isSignalCertain;
   private boolean hasCopiedAttributes;
+  private int annotationBytes;
+  private int thresholdSampleRate;
 
   // What the current span's events and links inherit.
   private int traceIdOffset;
+  private int traceIdLength;
   private int spanIdOffset;
+  private int spanIdLength;
   private long startTimeNs;
   private int sampleRate;
 
-  SpanDecoder(ProtoReader input, FieldWriter fields, EventSink sink) {
+  SpanDecoder(ProtoReader input, FieldWriter fields, EventSink sink, boolean isSignalCertain) {
+    this.isSignalCertain = isSignalCertain;
     this.input = input;
     this.fields = fields;
     this.sink = sink;
@@ -62,19 +84,7 @@ final class SpanDecoder implements RecordDecoder {
   @Override
   public void decodeRecord(int sharedBytes) {
     int start = input.position();
-    int spanBytes = input.remainingBytes();
-    fields.beginEvent();
-    int annotationBytes = copySpanFields();
-    if (!hasCopiedAttributes) {
-      input.rewindTo(start);
-      fields.copyAttributes(ATTRIBUTES);
-    }
-    sampleRate = fields.sampleRate();
-    fields.endEvent(sharedBytes + spanBytes - annotationBytes);
-    if (spanIdOffset != NO_ID) {
-      sink.markSelfIdentifying();
-    }
-    if (annotationBytes > 0) {
+    if (fields.decodeOrReject(() -> decodeSpan(sharedBytes), () -> 1) && annotationBytes > 0) {
       input.rewindTo(start);
       input.forEachMessage(
           EVENTS,
@@ -85,25 +95,48 @@ final class SpanDecoder implements RecordDecoder {
     }
   }
 
-  /** Copies all but special attributes, and returns the size of the span's events and links. */
-  private int copySpanFields() {
+  private void decodeSpan(int sharedBytes) {
+    int start = input.position();
+    int spanBytes = input.remainingBytes();
+    fields.beginEvent();
+    copySpanFields();
+    if (spanIdLength == 0 && !isSignalCertain) {
+      throw new InvalidEventException(
+          "a span has no span_id; the record may belong to another signal");
+    }
+    if (!hasCopiedAttributes) {
+      input.rewindTo(start);
+      fields.copyAttributes(ATTRIBUTES);
+    }
+    sampleRate =
+        fields.sampleRate() == FieldWriter.NO_SAMPLE_RATE
+            ? thresholdSampleRate
+            : fields.sampleRate();
+    fields.setSampleRate(sampleRate);
+    fields.endEvent(sharedBytes + spanBytes - annotationBytes);
+  }
+
+  /** Copies all but special attributes, and measures the span's events and links. */
+  private void copySpanFields() {
     hasCopiedAttributes = true;
-    traceIdOffset = NO_ID;
-    spanIdOffset = NO_ID;
+    annotationBytes = 0;
+    thresholdSampleRate = 1;
+    traceIdLength = 0;
+    spanIdLength = 0;
     startTimeNs = 0;
     long endTimeNs = 0;
     int kind = 0;
     int statusCode = 0;
-    int annotationBytes = 0;
+
     while (input.hasRemaining()) {
       int fieldStart = input.position();
       int tag = input.readTag();
       switch (tag) {
         case ATTRIBUTES -> hasCopiedAttributes &= fields.copyOrdinaryAttribute();
-        case TRACE_ID -> traceIdOffset = fields.copyId(Field.TRACE_ID, TRACE_ID_BYTES);
-        case SPAN_ID -> spanIdOffset = fields.copyId(Field.SPAN_ID, SPAN_ID_BYTES);
+        case TRACE_ID -> copyTraceId();
+        case SPAN_ID -> copySpanId();
         case PARENT_SPAN_ID -> fields.copyId(Field.PARENT_ID, SPAN_ID_BYTES);
-        case TRACE_STATE -> fields.copyString(Field.TRACE_STATE);
+        case TRACE_STATE -> copyTraceState();
         case NAME -> fields.copyString(Field.NAME);
         case KIND -> kind = (int) input.readVarint();
         case START_TIME -> startTimeNs = input.readFixed64();
@@ -113,20 +146,62 @@ final class SpanDecoder implements RecordDecoder {
           input.skipField(tag);
           annotationBytes += input.position() - fieldStart;
         }
-        default -> input.skipField(tag);
+        default -> input.skipUnreadField(tag, READ_FIELD_MASK, "span");
       }
     }
     fields.setTime(startTimeNs);
     putDerivedFields(
-        startTimeNs == 0 || endTimeNs == 0 ? 0 : endTimeNs - startTimeNs, kind, statusCode);
-    return annotationBytes;
+        startTimeNs <= 0 || endTimeNs < startTimeNs ? 0 : endTimeNs - startTimeNs,
+        kind,
+        statusCode);
+  }
+
+  private void copyTraceId() {
+    traceIdLength = input.readLength();
+    traceIdOffset = input.skipBytes(traceIdLength);
+    putOwnId(Field.TRACE_ID, traceIdOffset, traceIdLength, TRACE_ID_BYTES);
+  }
+
+  private void copySpanId() {
+    spanIdLength = input.readLength();
+    spanIdOffset = input.skipBytes(spanIdLength);
+    if (putOwnId(Field.SPAN_ID, spanIdOffset, spanIdLength, SPAN_ID_BYTES) == IdStatus.VALID) {
+      sink.identity().markSelfIdentifying();
+    }
+  }
+
+  private IdStatus putOwnId(Field field, int offset, int length, int expectedLength) {
+    IdStatus status = fields.putId(field, offset, length, expectedLength);
+    if (status == IdStatus.INVALID) {
+      throw new InvalidEventException(
+          "%s \"%s\" has %d bytes instead of %d"
+              .formatted(
+                  field.fieldName,
+                  HexFormat.of().formatHex(input.array, offset, offset + Math.min(length, 32)),
+                  length,
+                  expectedLength));
+    }
+    return status;
+  }
+
+  private void copyTraceState() {
+    int start = input.position();
+    int length = input.readLength();
+    thresholdSampleRate =
+        SamplingThresholds.computeSampleRate(input.array, input.position(), length);
+    input.rewindTo(start);
+    fields.copyString(Field.TRACE_STATE);
   }
 
   private void putDerivedFields(long durationNs, int kind, int statusCode) {
     BlockBuilder builder = sink.builder();
     builder.putDouble(fields.resolveField(Field.DURATION_MS), durationNs / 1e6);
     fields.putConstant(Field.SPAN_KIND, KINDS.get(kind >= 0 && kind < KINDS.size() ? kind : 0));
-    builder.putLong(fields.resolveField(Field.STATUS_CODE), statusCode);
+    builder.putLong(
+        statusCode == 0
+            ? fields.resolveDefaultField(Field.STATUS_CODE)
+            : fields.resolveField(Field.STATUS_CODE),
+        statusCode);
     if (statusCode == STATUS_CODE_ERROR) {
       builder.putBoolean(fields.resolveField(Field.ERROR), true);
     }
@@ -148,14 +223,21 @@ final class SpanDecoder implements RecordDecoder {
     return code;
   }
 
+  /** An invalid annotation leaves its span valid, so it counts as no rejected span. */
   private void decodeAnnotation(
+      byte[] type, Runnable copyOwnFields, int attributesTag, int sharedBytes) {
+    fields.decodeOrReject(
+        () -> copyAnnotation(type, copyOwnFields, attributesTag, sharedBytes), () -> 0);
+  }
+
+  private void copyAnnotation(
       byte[] type, Runnable copyOwnFields, int attributesTag, int sharedBytes) {
     int start = input.position();
     fields.beginEvent();
     fields.setSampleRate(sampleRate);
     fields.setTime(startTimeNs);
-    fields.putId(Field.TRACE_ID, traceIdOffset, TRACE_ID_BYTES);
-    fields.putId(Field.PARENT_ID, spanIdOffset, SPAN_ID_BYTES);
+    fields.putId(Field.TRACE_ID, traceIdOffset, traceIdLength, TRACE_ID_BYTES);
+    fields.putId(Field.PARENT_ID, spanIdOffset, spanIdLength, SPAN_ID_BYTES);
     fields.putConstant(Field.ANNOTATION_TYPE, type);
     copyOwnFields.run();
     input.rewindTo(start);

@@ -4,20 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.Json;
 import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.InvalidEventException;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.events.EventsDecoder;
 import dev.baton.ingest.events.MessagePackDecoder;
 import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
+import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The Events API. A body is JSON unless it is declared to be MessagePack. */
 public enum EventsProtocol implements Protocol {
   BATCH,
   SINGLE_EVENT;
 
-  private static final byte[] ACCEPTED = "{\"status\":202},".getBytes(UTF_8);
+  private static final byte[] ACCEPTED = Json.toBytes(new EventStatus(202, null));
+  private static final byte[] REJECTED = Json.toBytes(new EventStatus(400, null));
+
+  record EventStatus(int status, @Nullable String error) {}
 
   @Override
   public String label() {
@@ -42,14 +50,18 @@ public enum EventsProtocol implements Protocol {
   }
 
   @Override
-  public HttpResponse createSuccess(RequestHead head, int eventCount) {
+  public HttpResponse createSuccess(RequestHead head, int eventCount, Rejections rejections) {
     if (eventCount == 0 && readHeader(head, "user-agent").startsWith("Vector/")) {
       // Vector's health check posts an empty batch, and passes only on 400.
       return HttpErrors.toJsonResponse(
           new BatonException(ErrorCode.INVALID_INPUT, "the batch has no events"));
     }
     return HttpResponse.of(
-        200, "application/json", this == BATCH ? encodeStatuses(eventCount) : "{}".getBytes(UTF_8));
+        200,
+        "application/json",
+        this == BATCH
+            ? encodeStatuses(eventCount + rejections.recordCount(), rejections)
+            : "{}".getBytes(UTF_8));
   }
 
   @Override
@@ -57,14 +69,32 @@ public enum EventsProtocol implements Protocol {
     return HttpErrors.toJsonResponse(error);
   }
 
-  private static byte[] encodeStatuses(int eventCount) {
-    byte[] body = new byte[Math.max(2, 1 + eventCount * ACCEPTED.length)];
+  @Override
+  public ErrorCode getSlowBodyCode() {
+    return ErrorCode.REQUEST_TIMEOUT;
+  }
+
+  /** Sizes the body first, because it may have millions of elements. */
+  private static byte[] encodeStatuses(int eventCount, Rejections rejections) {
+    int byteCount = 1;
     for (int i = 0; i < eventCount; i++) {
-      System.arraycopy(ACCEPTED, 0, body, 1 + i * ACCEPTED.length, ACCEPTED.length);
+      byteCount += encodeStatus(i, rejections).length + 1;
     }
-    body[0] = '[';
-    body[body.length - 1] = ']';
-    return body;
+    byte[] bytes = new byte[Math.max(2, byteCount)];
+    ByteBuffer body = ByteBuffer.wrap(bytes).put((byte) '[');
+    for (int i = 0; i < eventCount; i++) {
+      body.put(encodeStatus(i, rejections)).put((byte) ',');
+    }
+    bytes[bytes.length - 1] = ']';
+    return bytes;
+  }
+
+  private static byte[] encodeStatus(int index, Rejections rejections) {
+    if (!rejections.containsPart(index)) {
+      return ACCEPTED;
+    }
+    InvalidEventException cause = rejections.findCause(index);
+    return cause == null ? REJECTED : Json.toBytes(new EventStatus(400, cause.getMessage()));
   }
 
   private static String readHeader(RequestHead head, String name) {

@@ -7,6 +7,7 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.InvalidInputException;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.transport.http.GrpcResponses;
@@ -18,7 +19,7 @@ import java.util.Base64;
 
 /** The unary {@code Export} call of an OTLP gRPC service. */
 public record OtlpGrpcProtocol(Signal signal) implements Protocol {
-  private static final HttpResponse SUCCESS = GrpcResponses.createEmptyReply();
+  private static final HttpResponse SUCCESS = GrpcResponses.createReply(new byte[0]);
 
   @Override
   public String label() {
@@ -33,7 +34,7 @@ public record OtlpGrpcProtocol(Signal signal) implements Protocol {
           ErrorCode.UNSUPPORTED_ENCODING,
           "content-type \"" + mediaType + "\" is not application/grpc");
     }
-    return signal;
+    return signal.withDefaultDataset(Protocol.readDefaultDataset(head));
   }
 
   @Override
@@ -51,8 +52,10 @@ public record OtlpGrpcProtocol(Signal signal) implements Protocol {
   }
 
   @Override
-  public HttpResponse createSuccess(RequestHead head, int eventCount) {
-    return SUCCESS;
+  public HttpResponse createSuccess(RequestHead head, int eventCount, Rejections rejections) {
+    return rejections.isEmpty()
+        ? SUCCESS
+        : GrpcResponses.createReply(PartialSuccess.encodeProtobuf(rejections));
   }
 
   @Override
@@ -62,7 +65,8 @@ public record OtlpGrpcProtocol(Signal signal) implements Protocol {
       return HttpErrors.toJsonResponse(error);
     }
     HttpResponse response =
-        GrpcResponses.createErrorReply(error).withHeader("grpc-accept-encoding", "gzip,zstd");
+        GrpcResponses.createErrorReply(error)
+            .withHeader("grpc-accept-encoding", "gzip,deflate,zstd");
     return retryAfterSeconds == 0
         ? response
         : response.withHeader(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.transport.http.GrpcResponses;
@@ -28,11 +29,11 @@ public record OtlpHttpProtocol(Signal signal) implements Protocol {
   @Override
   public BodyDecoder selectDecoder(RequestHead head) {
     if (isProtobuf(head)) {
-      return signal;
+      return signal.withDefaultDataset(Protocol.readDefaultDataset(head));
     }
     String mediaType = Protocol.readMediaType(head);
     if (mediaType.equals(JSON)) {
-      return new OtlpJsonDecoder(signal);
+      return new OtlpJsonDecoder(signal, Protocol.readDefaultDataset(head));
     }
     throw new BatonException(
         ErrorCode.UNSUPPORTED_ENCODING,
@@ -40,8 +41,13 @@ public record OtlpHttpProtocol(Signal signal) implements Protocol {
   }
 
   @Override
-  public HttpResponse createSuccess(RequestHead head, int eventCount) {
-    return isProtobuf(head) ? PROTOBUF_SUCCESS : JSON_SUCCESS;
+  public HttpResponse createSuccess(RequestHead head, int eventCount, Rejections rejections) {
+    if (rejections.isEmpty()) {
+      return isProtobuf(head) ? PROTOBUF_SUCCESS : JSON_SUCCESS;
+    }
+    return isProtobuf(head)
+        ? HttpResponse.of(200, PROTOBUF, PartialSuccess.encodeProtobuf(rejections))
+        : HttpResponse.ofJson(200, PartialSuccess.createJson(signal, rejections));
   }
 
   @Override

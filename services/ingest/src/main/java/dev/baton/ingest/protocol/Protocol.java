@@ -1,8 +1,13 @@
 package dev.baton.ingest.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
@@ -25,7 +30,13 @@ public interface Protocol {
     return new Payload(body, Compression.parseHeader(head, "content-encoding"));
   }
 
-  HttpResponse createSuccess(RequestHead head, int eventCount);
+  /** Returns the ack of {@code eventCount} stored events, which reports the rejected ones. */
+  HttpResponse createSuccess(RequestHead head, int eventCount, Rejections rejections);
+
+  /** Returns the code for a body that arrives too slowly. OTLP forbids a retry after 408. */
+  default ErrorCode getSlowBodyCode() {
+    return ErrorCode.UNAVAILABLE;
+  }
 
   /** Returns the refusal; {@code retryAfterSeconds} is 0 if the client must not retry. */
   HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds);
@@ -35,5 +46,12 @@ public interface Protocol {
     String value = Objects.requireNonNullElse(head.header("content-type"), "");
     int end = value.indexOf(';');
     return (end < 0 ? value : value.substring(0, end)).strip().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the dataset that an OTLP request names in a header; empty if absent. */
+  static String readDefaultDataset(RequestHead head) {
+    String value = head.header("x-honeycomb-dataset");
+    // The codecs map each byte of a header to one character.
+    return value == null ? "" : new String(value.getBytes(ISO_8859_1), UTF_8).strip();
   }
 }

@@ -46,7 +46,7 @@ final class RpcStatus {
     return status.build().toByteArray();
   }
 
-  private static Field wrapBytes(ByteString value) {
+  static Field wrapBytes(ByteString value) {
     return Field.newBuilder().addLengthDelimited(value).build();
   }
 }

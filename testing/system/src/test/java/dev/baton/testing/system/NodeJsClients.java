@@ -16,22 +16,38 @@ final class NodeJsClients implements AutoCloseable {
       List.of("node-grpc", "node-json", "node-protobuf", "libhoney");
 
   private static final String SCRIPT = "stock-clients.mjs";
+  private static final String UNUSUAL_INPUTS_SCRIPT = "unusual-inputs.mjs";
   private static final Path WORKING_DIRECTORY = Path.of("target", "node");
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private final Process process;
 
   NodeJsClients(String url, String key, Path logFile) throws IOException {
-    process =
-        new ProcessBuilder("node", SCRIPT, url, key)
-            .directory(WORKING_DIRECTORY.toFile())
-            .redirectError(logFile.toFile())
-            .start();
+    process = startScript(SCRIPT, url, key, logFile);
+  }
+
+  /** Runs {@code unusual-inputs.mjs} to its end. */
+  static void sendUnusualInputs(String url, String key, Path logFile)
+      throws IOException, InterruptedException {
+    Process sender = startScript(UNUSUAL_INPUTS_SCRIPT, url, key, logFile);
+    try {
+      requireSuccess(sender, UNUSUAL_INPUTS_SCRIPT);
+    } finally {
+      sender.destroyForcibly();
+    }
+  }
+
+  private static Process startScript(String script, String url, String key, Path logFile)
+      throws IOException {
+    return new ProcessBuilder("node", script, url, key)
+        .directory(WORKING_DIRECTORY.toFile())
+        .redirectError(logFile.toFile())
+        .start();
   }
 
   static void installPackages(Path logFile) throws IOException, InterruptedException {
     Files.createDirectories(WORKING_DIRECTORY);
-    for (String name : List.of("package.json", SCRIPT)) {
+    for (String name : List.of("package.json", SCRIPT, UNUSUAL_INPUTS_SCRIPT)) {
       Files.copy(
           Path.of("src", "test", "node", name),
           WORKING_DIRECTORY.resolve(name),

@@ -1,0 +1,125 @@
+package dev.baton.ingest;
+
+import static dev.baton.ingest.OtlpRequests.wrapRecords;
+import static dev.baton.ingest.TestBatches.encodeRequest;
+import static dev.baton.ingest.TestBatches.toJsonBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.events.EventsDecoder;
+import dev.baton.ingest.otlp.OtlpJsonDecoder;
+import dev.baton.ingest.otlp.Signal;
+import dev.baton.log.BatchId;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchIdentityTest {
+  private static final EventsDecoder BATCH = new EventsDecoder.OfBatch("Shop ");
+
+  /** Each record is a time in milliseconds and the last digit of its span's ID. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 5001:1",
+    "false, 0:1",
+    "false, 5001:1 5001:1",
+    "false, 5001:1 5002:2",
+    "false, 5001:0 5002:0 5003:0 5003:0 6000:0",
+    "true, 5000:1 5000:2 6000:1",
+    "true, 5007:0 5014:0 5021:0 5028:0"
+  })
+  void recordsIdentifyARequestOnlyByTheirTimes(boolean expected, String records) {
+    assertThat(
+            isSelfIdentifying(
+                new OtlpJsonDecoder(Signal.LOGS),
+                wrapRecords(
+                    Signal.LOGS,
+                    "",
+                    formatRecords(
+                        "{'timeUnixNano':'%s000000','spanId':'000000000000000%s'}", records))))
+        .isEqualTo(expected);
+    assertThat(
+            isSelfIdentifying(
+                BATCH,
+                "["
+                    + formatRecords("{'time':177236824%s,'data':{'trace.parent_id':'%s'}}", records)
+                    + "]"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, -",
+    "false, 0000000000000000",
+    "false, N/A",
+    "false, undefined",
+    "false, -1",
+    "false, %X{span_id}",
+    "true, abcdef",
+    "true, span-7"
+  })
+  void placeholderIsNoSpanId(boolean expected, String spanId) {
+    assertThat(isSelfIdentifying(BATCH, "[{'data':{'trace.span_id':'" + spanId + "'}}]"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, 0, 5e9",
+    "false, 1, 5e9, 5e9",
+    "true, 1, 4e9, 5e9",
+    "true, 2, 0, 5e9",
+    "false, 2, 0, 0"
+  })
+  void dataPointNeedsATimeAndADeltaAnInterval(
+      boolean expected, int temporality, String startNs, String timeNs) {
+    String request =
+        "{'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'sum':{'aggregationTemporality':%d,'dataPoints':[{'startTimeUnixNano':%s,'timeUnixNano':%s}]}}]}]}]}"
+            .formatted(temporality, startNs, timeNs);
+    assertThat(isSelfIdentifying(new OtlpJsonDecoder(Signal.METRICS), request)).isEqualTo(expected);
+  }
+
+  @Test
+  void onlyStoredEventsIdentifyARequest() {
+    assertThat(
+            isSelfIdentifying(BATCH, "[{'data':{}},{'data':{'trace.span_id':'1'},'time':'noon'}]"))
+        .isFalse();
+    assertThat(isSelfIdentifying(BATCH, "[{'data':{'trace.span_id':'1'}},{'time':'noon'}]"))
+        .isTrue();
+  }
+
+  /** A resend may pass through nodes of both releases during an upgrade. */
+  @Test
+  void idsAreThoseThatTheFirstReleaseComputed() {
+    assertThat(computeId(BATCH, "[{'data':{'trace.span_id':'abc'}}]"))
+        .isEqualTo(new BatchId(2228632186206551592L, -8352769494847495514L));
+    assertThat(
+            computeId(
+                new OtlpJsonDecoder(Signal.LOGS, "edge"),
+                "{'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}"))
+        .isEqualTo(new BatchId(-6781391543125907170L, 8319376767229815103L));
+    assertThat(
+            computeId(
+                new OtlpJsonDecoder(Signal.TRACES),
+                OtlpDecoderTest.wrapSpan("'spanId':'0000000000000001'")))
+        .isEqualTo(new BatchId(-5178021473601057065L, 4386381867378050016L));
+  }
+
+  private static String formatRecords(String template, String records) {
+    return Stream.of(records.split(" ", -1))
+        .map(record -> template.formatted((Object[]) record.split(":", -1)))
+        .collect(Collectors.joining(","));
+  }
+
+  private static boolean isSelfIdentifying(BodyDecoder decoder, String body) {
+    BatchId first = computeId(decoder, body);
+    return first.equals(computeId(decoder, body));
+  }
+
+  private static BatchId computeId(BodyDecoder decoder, String body) {
+    return encodeRequest(decoder, Compression.NONE, toJsonBytes(body)).batch().id();
+  }
+}
