@@ -64,8 +64,7 @@ class UnusualInputsIT {
     assertThat(tenant.listEvents()).hasSize(20 + 499 + 3 + 2);
     assertThat(runQuery("edge", "'breakdowns':['body.order.state','severity']"))
         .containsExactly("paid error 499", "null null 20");
-    assertThat(runQuery("shop", "'breakdowns':['quota']"))
-        .containsExactly("9.223372036854776E18 3");
+    assertThat(runQuery("shop", "'breakdowns':['quota']")).containsExactly("9223372036854776000 3");
     assertThat(runQuery("team/shop", "'breakdowns':['http.status']"))
         .containsExactly("503 3", "200 1");
   }
@@ -91,7 +90,7 @@ class UnusualInputsIT {
             runQuery(
                 "shop",
                 "'calculations':[{'op':'COUNT'},{'op':'SUM','column':'duration_ms'}],'filters':[{'column':'trace.trace_id','op':'=','value':'935E0C7B2D6F81AA'}],'breakdowns':['error','attribute.error']"))
-        .containsExactlyInAnyOrder("true card expired 4 40.0", "null null 4 0.0");
+        .containsExactlyInAnyOrder("true card expired 4 40", "null null 4 0");
     assertThat(fetchJson("/1/traces/935e0c7b2d6f81aa").required("events")).hasSize(2);
   }
 
@@ -124,7 +123,7 @@ class UnusualInputsIT {
             runQuery(
                 "shop",
                 "'calculations':[{'op':'AVG','column':'db.wait'},{'op':'MAX','column':'db.wait'}]"))
-        .containsExactly("3.0 7.5");
+        .containsExactly("3 7.5");
     assertThat(fetchJson("/1/columns/shop").required("columns"))
         .contains(parseJson("{'key_name':'db.wait','types':['integer','string']}"));
     Conditions.waitUntil(
@@ -216,9 +215,15 @@ class UnusualInputsIT {
             result
                 .required("data")
                 .valueStream()
-                .map(JsonNode::asText)
+                .map(UnusualInputsIT::formatValue)
                 .collect(Collectors.joining(" ")))
         .toList();
+  }
+
+  private static String formatValue(JsonNode value) {
+    return value.isNumber()
+        ? value.decimalValue().stripTrailingZeros().toPlainString()
+        : value.asText();
   }
 
   private static JsonNode parseJson(String singleQuoted) {
