@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""Has a release store every format, and archives its disks with the answers that it gives."""
+
+import argparse
+import json
+import shutil
+import subprocess
+import tarfile
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+# The metadata names its nodes' ports, so the fixture runs on these too.
+BASE_PORT = 9700
+# Long enough for a flush, a job snapshot and a trim.
+SETTLE_SECONDS = 75
+CONSUMER_FILE = "data/archive.jsonl"
+
+
+class Cluster:
+    """A local cluster of one release, with one environment."""
+
+    def __init__(self, release: Path, directory: Path) -> None:
+        self.program = str(release / "bin/baton")
+        self.directory = directory
+        self.environment: dict[str, Any] = {}
+
+    def build_command(self, arguments: str) -> list[str]:
+        return [self.program, *arguments.split(), "--dir", str(self.directory)]
+
+    def run_command(self, arguments: str) -> str:
+        return subprocess.check_output(self.build_command(arguments), text=True)
+
+    def send_request(self, role: str, path: str, body: Any = None) -> Any:
+        cluster = json.loads((self.directory / "cluster.json").read_text())
+        url = next(node["url"] for node in cluster["nodes"] if node["role"] == role)
+        token = self.environment.get(f"{role}_key", cluster["admin_token"])
+        request = urllib.request.Request(
+            url + path,
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+        )
+        with urllib.request.urlopen(request) as response:
+            return json.load(response)
+
+    def run_consumer(self, seconds: int) -> None:
+        arguments = f"consume --name archive --output {self.directory / CONSUMER_FILE}"
+        with subprocess.Popen(self.build_command(arguments)) as consumer:
+            time.sleep(seconds)
+            consumer.terminate()
+
+
+def send_events(cluster: Cluster, stage: str) -> None:
+    """Sends every value type and text encoding, in enough batches to reach both partitions."""
+    for batch in range(12):
+        events = [
+            {
+                "samplerate": 1 + index % 3,
+                "data": {
+                    "stage": stage,
+                    "http.response.status_code": 200 + 100 * (index % 4),
+                    "duration_ms": batch + index / 7,
+                    "price": index / 4,
+                    "error": index % 5 == 0,
+                    "trace.trace_id": f"{(batch * 20 + index + 1) * 0x9E3779B97F4A7C15:032x}",
+                    "user": f"user-{batch * 7919 + index * 104729}",
+                    "message": f"Zürich → 東京: step {index} of {stage}",
+                    "nested": {"list": [index, "a"]},
+                    f"sparse_{index % 6}": index if index % 2 else str(index),
+                },
+            }
+            for index in range(20)
+        ]
+        cluster.send_request("ingest", f"/1/batch/service-{batch % 2}", events)
+
+
+def create_rules(cluster: Cluster) -> list[str]:
+    """Creates a rule for each kind of stored aggregate, and returns their paths."""
+    definitions: list[tuple[str, dict[str, Any]]] = [
+        (
+            "triggers",
+            {
+                "name": operator,
+                "query": {
+                    "calculations": [{"op": operator, "column": column}],
+                    "time_range": 3600,
+                },
+                "threshold": {"op": ">", "value": 1},
+                "frequency": 5,
+                "recipients": [],
+            },
+        )
+        for operator, column in [
+            ("COUNT", None),
+            ("SUM", "price"),
+            ("MAX", "price"),
+            ("P99", "duration_ms"),
+            ("COUNT_DISTINCT", "user"),
+        ]
+    ]
+    slo = {
+        "name": "availability",
+        "good_filters": [{"column": "error", "op": "=", "value": False}],
+        "target_per_million": 990000,
+        "time_period_days": 30,
+    }
+    paths = []
+    for kind, definition in [*definitions, ("slos", slo)]:
+        path = f"/1/{kind}/service-0"
+        paths.append(f"{path}/{cluster.send_request('query', path, definition)['id']}")
+    return paths
+
+
+def fill_cluster(cluster: Cluster) -> list[str]:
+    """Leaves events in the replicas alone, in both logs alone, and in both. Returns rule paths."""
+    cluster.run_command(
+        f"local start --base-port {BASE_PORT} --partitions 2 --ingest-nodes 1 --query-nodes 2"
+        " --job-nodes 1 --green kafka --log-retention-seconds 1"
+    )
+    request = [{"name": "shop", "partitions": [0, 1]}]
+    cluster.environment = cluster.send_request("controller", "/admin/environments", request)[0]
+    rule_paths = create_rules(cluster)
+    cluster.run_consumer(10)
+    send_events(cluster, "trimmed")
+    cluster.run_command("switch start green --partitions 1")
+    cluster.run_consumer(SETTLE_SECONDS)
+    send_events(cluster, "before a restart")
+    cluster.run_command("local stop")
+    cluster.run_command("local start")
+    time.sleep(SETTLE_SECONDS / 3)
+    send_events(cluster, "unflushed")
+    # Over 2 MiB as a block, so that the log stores fragments.
+    values = [0, 2**62 + 1, 1, -(2**62)]
+    wide = [{"data": {f"f{n}": values[row % 4] for n in range(300)}} for row in range(1000)]
+    cluster.send_request("ingest", "/1/batch/wide", wide)
+    cluster.run_command("local stop")
+    return rule_paths
+
+
+def record_answers(cluster: Cluster, rule_paths: list[str]) -> dict[str, Any]:
+    """Returns, by request path, those fields of the answer that do not depend on the time."""
+    cluster.run_command("local start")
+    cluster.run_consumer(15)
+    fields = {
+        f"/1/events?partition={partition}&from_sequence=0&limit=10000": ["events"]
+        for partition in (0, 1)
+    }
+    for path in rule_paths:
+        fields[path] = ["name", "matched_count" if "triggers" in path else "target_per_million"]
+    answers = {}
+    for path, names in fields.items():
+        answer = cluster.send_request("query", path)
+        answers[path] = {name: answer[name] for name in names}
+    return answers
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("version")
+    version = parser.parse_args().version
+    releases = Path(__file__).resolve().parent
+    release = Path(subprocess.check_output([releases / "build", version], text=True).strip())
+    with tempfile.TemporaryDirectory() as temporary:
+        cluster = Cluster(release, Path(temporary, "cluster"))
+        fixture = Path(temporary, "fixture")
+        try:
+            rule_paths = fill_cluster(cluster)
+            shutil.copytree(cluster.directory / "data", fixture / "data")
+            for name in ("topology.yaml", "secrets.yaml", "cluster.json"):
+                shutil.copy(cluster.directory / name, fixture)
+            answers = record_answers(cluster, rule_paths)
+        finally:
+            cluster.run_command("local stop")
+        expected = {"environment": cluster.environment, "answers": answers}
+        (fixture / "expected.json").write_text(json.dumps(expected))
+        with tarfile.open(releases / f"{version}.tar.xz", "w:xz", preset=9) as archive:
+            archive.add(fixture, ".")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,89 @@
+package dev.baton.testing.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.cli.local.LocalOptions;
+import dev.baton.client.ApiClient;
+import dev.baton.client.ClusterFile;
+import dev.baton.common.Conditions;
+import dev.baton.common.Json;
+import dev.baton.testing.harness.ProcessCluster;
+import dev.baton.verify.api.Deadline;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts this build on the disks that each release left, and compares with its answers. */
+class StoredFormatsIT {
+  private static final String CONSUMER = "archive";
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void opensEverythingThatTheReleaseStored(String version) throws Exception {
+    Path directory = cluster.getDirectory();
+    String archive = "../releases/" + version + ".tar.xz";
+    ProcessBuilder extraction =
+        new ProcessBuilder("tar", "-xf", archive, "-C", directory.toString());
+    assertThat(cluster.runProcess("tar", extraction).exitCode()).isZero();
+    JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json").toFile());
+
+    cluster.startCluster(new LocalOptions());
+    assertAnswers(expected);
+    assertConsumerContinues(expected);
+
+    cluster.admin().post("/admin/upgrade/finalize", null);
+    cluster.admin().runSwitch("green");
+    cluster.nodes().killNodes(cluster.nodes().listAll());
+    cluster.nodes().startNodes(cluster.nodes().listAll());
+    assertAnswers(expected);
+    cluster.admin().waitUntilHealthy();
+  }
+
+  private void assertAnswers(JsonNode expected) {
+    String key = expected.requiredAt("/environment/query_key").asText();
+    ApiClient queries = cluster.client().connectRole(ClusterFile.QUERY, key);
+    for (Map.Entry<String, JsonNode> answer : expected.required("answers").properties()) {
+      for (Map.Entry<String, JsonNode> field : answer.getValue().properties()) {
+        JsonNode actual =
+            Deadline.after(TIMEOUT)
+                .pollUntil(
+                    () -> queries.get(answer.getKey()).path(field.getKey()),
+                    field.getValue()::equals);
+        assertThat(actual.equals(field.getValue()))
+            .as("%s of %s is unchanged", field.getKey(), answer.getKey())
+            .isTrue();
+      }
+    }
+  }
+
+  private void assertConsumerContinues(JsonNode expected) throws Exception {
+    cluster.startConsumer(CONSUMER);
+    Conditions.waitUntil(
+        "every consumer has caught up",
+        TIMEOUT,
+        () ->
+            cluster.admin().get("/admin/consumers").findValues("lag_event_count").stream()
+                .allMatch(lag -> lag.asLong() == 0));
+    List<JsonNode> consumed = new ArrayList<>();
+    for (String line : Files.readAllLines(cluster.getConsumerOutput(CONSUMER))) {
+      consumed.add(((ObjectNode) Json.MAPPER.readTree(line)).without("environment"));
+    }
+    consumed.sort(Comparator.comparingInt(event -> event.required("partition").asInt()));
+    List<JsonNode> stored =
+        expected.findValues("events").stream().flatMap(JsonNode::valueStream).toList();
+    assertThat(consumed.size()).isEqualTo(stored.size());
+    assertThat(consumed.equals(stored)).as("the output equals the exports").isTrue();
+  }
+}
