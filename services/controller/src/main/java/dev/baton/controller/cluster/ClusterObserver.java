@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /** Combines the metadata caches and the monitors into snapshots. Thread-safe; needs no quorum. */
 public final class ClusterObserver {
-  private final ClusterSettings settings;
+  private final TableCache<ClusterSettings> settingsCache;
   private final NodeMonitor nodeMonitor;
   private final LogClusterMonitor logClusterMonitor;
   private final TableCache<LogCluster> logClusters;
@@ -27,7 +27,8 @@ public final class ClusterObserver {
   /** Blocks until the caches have loaded. */
   public ClusterObserver(
       ClusterAccess cluster, NodeMonitor nodeMonitor, LogClusterMonitor logClusterMonitor) {
-    this.settings = cluster.awaitSettings();
+    cluster.awaitSettings();
+    this.settingsCache = cluster.awaitTable(Tables.SETTINGS);
     this.nodeMonitor = nodeMonitor;
     this.logClusterMonitor = logClusterMonitor;
     this.logClusters = cluster.awaitTable(Tables.LOG_CLUSTERS);
@@ -45,6 +46,7 @@ public final class ClusterObserver {
   }
 
   public ClusterSnapshot takeSnapshot() {
+    ClusterSettings settings = settingsCache.getValue(Tables.SINGLETON_KEY).orElseThrow();
     SortedMap<String, Versioned<LogCluster>> logClustersByName = new TreeMap<>();
     for (LogCluster logCluster : logClusters.listValues()) {
       logClusters
