@@ -6,6 +6,7 @@ public enum Feature {
 
   DISK_IDENTITY(2),
 
+  JOURNAL_INVENTORY(2),
   RECORDED_DELETION(2),
 
   METADATA_IDENTITY(2),

@@ -30,6 +30,12 @@ public final class PeriodicTask implements Service {
     executor.shutdown();
   }
 
+  /** Like {@link #close}, but interrupts a running action and blocks until it has returned. */
+  public void interruptAndAwait() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
   private void runAction(BooleanSupplier condition, Runnable action) {
     try {
       if (condition.getAsBoolean()) {

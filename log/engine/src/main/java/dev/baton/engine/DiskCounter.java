@@ -6,6 +6,7 @@ import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
@@ -56,7 +57,7 @@ public final class DiskCounter {
   private boolean hasIdentityFile;
   private volatile DiskGeneration recorded;
   private volatile boolean isStale;
-  private volatile boolean isMetadataRestored;
+  private final boolean isMetadataRestored;
   private volatile Optional<String> fenceReason = Optional.empty();
 
   /**
@@ -85,7 +86,12 @@ public final class DiskCounter {
     hasIdentityFile = verifyIdentity(node.dataDirectory());
 
     Optional<DiskGeneration> stored = counterFile.readValue();
-    recorded = updateEntry(entry -> reconcileEntry(entry, stored));
+    Optional<DiskGeneration> initial =
+        Futures.awaitResult(metadata.readEntry(TABLE, identity.node())).map(Versioned::value);
+    isMetadataRestored = initial.isEmpty() && hasIdentityFile;
+    stored.ifPresent(generation -> verifyGeneration(generation, initial));
+    recorded = updateEntry(entry -> entry.or(() -> stored).orElseGet(this::createGeneration));
+
     isStale = stored.map(DiskGeneration::count).orElse(0L) < recorded.count();
     if (isStale) {
       recorded = updateEntry(entry -> entry.orElse(recorded).plus(INCARNATION_STEP));
@@ -105,6 +111,12 @@ public final class DiskCounter {
   /** Returns whether this is the server's first start after a restore of the metadata. */
   public boolean isMetadataRestored() {
     return isMetadataRestored;
+  }
+
+  /** Records durably that the disk has lost writes although its count was current. */
+  public synchronized void markStale() {
+    isStale = true;
+    counterFile.writeValue(new DiskGeneration(recorded.ownerId(), 0));
   }
 
   /** Until this call the count on the disk stays behind, so that a restart finds it stale again. */
@@ -171,27 +183,21 @@ public final class DiskCounter {
     return stored.isPresent();
   }
 
-  private DiskGeneration reconcileEntry(
-      Optional<DiskGeneration> entry, Optional<DiskGeneration> stored) {
-    isMetadataRestored = entry.isEmpty() && hasIdentityFile;
-    if (stored.isEmpty()) {
-      // A used disk without a counter is stale.
-      return entry.orElseGet(
-          () -> new DiskGeneration(UUID.randomUUID().toString(), hasIdentityFile ? 1 : 0));
-    }
-    if (isMetadataRestored) {
-      return stored.get();
-    }
-    if (entry.isEmpty() || !entry.get().ownerId().equals(stored.get().ownerId())) {
+  private void verifyGeneration(DiskGeneration stored, Optional<DiskGeneration> entry) {
+    if (!entry.map(value -> value.ownerId().equals(stored.ownerId())).orElse(hasIdentityFile)) {
       throw new InvalidInputException(
           "%s belongs to another log server or cluster than %s; restore the right disk or the right controllers"
               .formatted(counterFile.path(), identity.node()));
     }
-    if (stored.get().count() > entry.get().count() + 1) {
+    if (!isMetadataRestored && stored.count() > entry.orElseThrow().count() + 1) {
       throw new UnavailableException(
-          describeOldMetadata(entry.get().count(), stored.get().count()));
+          describeOldMetadata(entry.orElseThrow().count(), stored.count()));
     }
-    return entry.get();
+  }
+
+  /** After a restore, a disk without a counter has lost it, and so starts behind. */
+  private DiskGeneration createGeneration() {
+    return new DiskGeneration(UUID.randomUUID().toString(), isMetadataRestored ? 1 : 0);
   }
 
   private String fenceProcess(long metadataCount) {

@@ -14,11 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A file with one JSON value in a {@link StoredFormat} envelope. */
-record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
+public record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
   private static final Logger LOG = LoggerFactory.getLogger(JsonFile.class);
 
   /** Returns empty if the file is missing, damaged or unreadable. */
-  Optional<T> readValue() {
+  public Optional<T> readValue() {
     try {
       return Optional.of(
           Json.parse(format.unwrapPayload(Files.readAllBytes(path), path.toString()), type));
@@ -30,7 +30,7 @@ record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
     }
   }
 
-  void writeValue(T value) {
+  public void writeValue(T value) {
     try {
       DurableFiles.replaceFile(path, format.wrapPayload(Json.toBytes(value)));
     } catch (IOException e) {

@@ -49,7 +49,7 @@ public final class BookieConnections implements Service {
   public static final int MAX_FRAME_BYTES = SegmentStore.MAX_RECORD_BYTES + (1 << 20);
 
   /** The reply of a bookie that lacks an entry, but may have had it. Recovery does not count it. */
-  private static final int LIMBO_CODE = Code.UnauthorizedAccessException;
+  static final int LIMBO_CODE = Code.UnauthorizedAccessException;
 
   /** Each entry may cost a disk read, so this bounds the time that a reply takes. */
   private static final int MAX_READ_ENTRY_COUNT = 256;
@@ -218,6 +218,8 @@ public final class BookieConnections implements Service {
             switch (code) {
               case Code.OK -> decoder.get();
               case Code.NoSuchEntryException, Code.NoSuchLedgerExistsException -> absent.get();
+              case Code.ReadException ->
+                  throw new CorruptDataException("log server " + bookie + " has a damaged copy");
               default ->
                   throw new UnavailableException(
                       "log server " + bookie + ": " + BKException.getMessage(code));

@@ -75,7 +75,7 @@ final class BookieHealth {
           "durability",
           Outcome.FAILED,
           stale
-              + " have empty or old disks, so the ends of the open segments that they share are unknown",
+              + " have empty, old or damaged disks, so the ends of the open segments that they share are unknown",
           "To go on without the records that only those disks had, create the file accept-data-loss in the data directories of these log servers.");
     }
     List<String> repairing =

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +21,23 @@ final class LedgerAppender implements SegmentAppender {
   private final SegmentId id;
   private final WriteAdvHandle ledger;
   private final SendWindow window;
+  private final BooleanSupplier isEnsembleUnchanged;
   private final Executor ledgerThread;
   private long nextOffset;
   private CompletableFuture<Long> lastAppend = CompletableFuture.completedFuture(0L);
   private boolean isClosing;
   private @Nullable UnavailableException failure;
 
-  LedgerAppender(SegmentId id, WriteAdvHandle ledger, SendWindow window, Executor ledgerThread) {
+  LedgerAppender(
+      SegmentId id,
+      WriteAdvHandle ledger,
+      SendWindow window,
+      BooleanSupplier isEnsembleUnchanged,
+      Executor ledgerThread) {
     this.id = id;
     this.ledger = ledger;
     this.window = window;
+    this.isEnsembleUnchanged = isEnsembleUnchanged;
     this.ledgerThread = ledgerThread;
   }
 
@@ -84,6 +92,12 @@ final class LedgerAppender implements SegmentAppender {
                         .formatted(
                             id,
                             cause == null ? "timed out" : Futures.unwrapCause(cause).getMessage()));
+          }
+          // A replaced process's ack must not count, and only a new segment regains a third copy.
+          if (failure == null && !isEnsembleUnchanged.getAsBoolean()) {
+            failure =
+                new UnavailableException(
+                    "a log server of segment " + id + " was replaced or removed");
           }
           window.releaseBytes(record.length);
           if (failure == null) {

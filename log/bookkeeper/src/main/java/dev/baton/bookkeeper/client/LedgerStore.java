@@ -3,8 +3,10 @@ package dev.baton.bookkeeper.client;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
+import dev.baton.common.Endpoint;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import dev.baton.engine.LogServerSettings;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
@@ -16,6 +18,7 @@ import dev.baton.metadata.registry.LogCluster;
 import dev.baton.node.ClusterAccess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata.State;
@@ -71,6 +74,9 @@ public final class LedgerStore implements SegmentStore {
                 id,
                 handle,
                 window,
+                watchEnsemble(
+                    TableLedgerManager.fromCustomMetadata(
+                        handle.getLedgerMetadata().getCustomMetadata())),
                 connections.getClient().getMainWorkerPool().chooseThread(handle.getId())))
         .exceptionallyCompose(failure -> translateFailure("create", id, failure));
   }
@@ -153,7 +159,28 @@ public final class LedgerStore implements SegmentStore {
         cause instanceof BKException.BKNoSuchLedgerExistsOnMetadataServerException
             ? createMissingSegmentError(id)
             : new UnavailableException(
-                "cannot %s segment %s: %s".formatted(operation, id, cause.getMessage()), cause));
+                "cannot %s segment %s: %s".formatted(operation, id, describeFailure(cause)),
+                cause));
+  }
+
+  /** BookKeeper's text for the limbo code speaks of a wrong password. */
+  private static String describeFailure(Throwable cause) {
+    return cause instanceof BKException failure && failure.getCode() == BookieConnections.LIMBO_CODE
+        ? "a restarted or damaged log server waits for its peers to learn which records it had"
+        : String.valueOf(cause.getMessage());
+  }
+
+  /** Returns a check that no bookie of {@code ledger} has been removed or moved since this call. */
+  private BooleanSupplier watchEnsemble(LedgerRecord ledger) {
+    List<Endpoint> initial = listEndpoints(ledger);
+    return () -> initial.size() == LedgerRecord.COPY_COUNT && initial.equals(listEndpoints(ledger));
+  }
+
+  private List<Endpoint> listEndpoints(LedgerRecord ledger) {
+    return connections.listServers().stream()
+        .filter(server -> ledger.bookies().contains(server.name()))
+        .map(LogServerSettings.Server::endpoint)
+        .toList();
   }
 
   static LogMismatchException createMissingSegmentError(SegmentId id) {

@@ -16,7 +16,7 @@ public record StoredEntry(byte[] header, byte[] payload) {
   private static final int ENTRY_ID_INDEX = 8;
   private static final int LAST_CONFIRMED_INDEX = 16;
   private static final int CHECKSUM_INDEX = 32;
-  private static final int HEADER_BYTES = CHECKSUM_INDEX + Integer.BYTES;
+  public static final int HEADER_BYTES = CHECKSUM_INDEX + Integer.BYTES;
 
   /** Copies {@code entry}, or throws {@link CorruptDataException}. */
   public static StoredEntry copyOf(ByteBuf entry) {

@@ -1,12 +1,17 @@
 package dev.baton.bookkeeper.metadata;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.baton.common.ConflictException;
+import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
+import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +23,12 @@ import org.apache.bookkeeper.common.concurrent.FutureUtils;
 public final class LedgerTable {
   private final MetadataStore store;
   private final Table<LedgerRecord> table;
+  private final Table<DeletedLedgers> tombstones;
 
   public LedgerTable(MetadataStore store, String logCluster) {
     this.store = store;
     this.table = LedgerRecord.getTable(logCluster);
+    this.tombstones = DeletedLedgers.getTable(logCluster);
   }
 
   public CompletableFuture<Optional<LedgerRecord>> readLedger(long ledgerId) {
@@ -48,14 +55,40 @@ public final class LedgerTable {
           if (ledger.state() == State.IN_RECOVERY) {
             throw new UnavailableException("segment " + ledger.segment() + " is being fenced");
           }
-          return offset > ledger.trimOffset()
-              ? List.of(table.put(key, ledger.withTrimOffset(offset), entry.version()))
-              : List.of();
+          return completedFuture(
+              offset > ledger.trimOffset()
+                  ? List.of(table.put(key, ledger.withTrimOffset(offset), entry.version()))
+                  : List.of());
         });
   }
 
+  /** Replaces the record with a tombstone, which permits the bookies to discard the entries. */
   public CompletableFuture<Void> deleteLedger(long ledgerId) {
-    return changeLedger(ledgerId, (key, entry) -> List.of(table.delete(key, entry.version())));
+    return changeLedger(
+        ledgerId,
+        (key, entry) ->
+            planTombstone(entry.value().segment())
+                .thenApply(tombstone -> List.of(table.delete(key, entry.version()), tombstone)));
+  }
+
+  /** At feature level 1, which has no tombstones, returns a check that the level is still 1. */
+  private CompletableFuture<Change> planTombstone(SegmentId segment) {
+    String key = DeletedLedgers.toKey(segment);
+    return store
+        .readEntry(Tables.SETTINGS, Tables.SINGLETON_KEY)
+        .thenApply(Optional::orElseThrow)
+        .thenCombine(
+            store.readEntry(tombstones, key),
+            (settings, deleted) ->
+                settings.value().resolveFeatureLevel() < Feature.RECORDED_DELETION.level()
+                    ? Tables.SETTINGS.check(Tables.SINGLETON_KEY, settings.version())
+                    : tombstones.put(
+                        key,
+                        deleted
+                            .map(Versioned::value)
+                            .orElse(DeletedLedgers.EMPTY)
+                            .withLedger(LedgerRecord.toLedgerId(segment)),
+                        deleted.map(Versioned::version).orElse(Versioned.ABSENT)));
   }
 
   /**
@@ -63,11 +96,13 @@ public final class LedgerTable {
    * absent ledger.
    */
   private CompletableFuture<Void> changeLedger(
-      long ledgerId, BiFunction<String, Versioned<LedgerRecord>, List<Change>> planner) {
+      long ledgerId,
+      BiFunction<String, Versioned<LedgerRecord>, CompletableFuture<List<Change>>> planner) {
     String key = LedgerRecord.toKey(ledgerId);
     return store
         .readEntry(table, key)
-        .thenApply(entry -> entry.map(ledger -> planner.apply(key, ledger)).orElse(List.of()))
+        .thenCompose(entry ->
+            entry.map(ledger -> planner.apply(key, ledger)).orElse(completedFuture(List.of())))
         .thenCompose(changes ->
             changes.isEmpty() ? FutureUtils.Void() : store.commit(changes).thenAccept(_ -> {}))
         .exceptionallyCompose(failure ->

@@ -1,13 +1,17 @@
 package dev.baton.bookkeeper.server;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerStartup;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -15,14 +19,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a node's bookie and reports its health. A bookie stops when a write fails, as when another
- * program fills the disk; it is started again once there is space.
+ * Runs a node's bookie and reports its health. It restarts the bookie, with backoff, after a disk
+ * error, and stops it for good once the process is fenced.
  */
 public final class BookieSupervisor implements Service {
-  private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
-  private static final long CHECK_INTERVAL_MS = 200;
+  static final long CHECK_INTERVAL_MS = 200;
 
+  private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
   private static final long START_SPACE_BYTES = 96 << 20;
+  private static final Backoff RESTART_BACKOFF = new Backoff(200, 15_000);
+
+  /** A run of this length resets the backoff. */
+  private static final long STABLE_RUN_MS = 60_000;
+
+  private sealed interface State {}
+
+  private record Running(EmbeddedBookie bookie, long startMs) implements State {}
+
+  private record Stopped(String reason, long restartMs) implements State {}
 
   private final LogServerSettings settings;
   private final NodeContext node;
@@ -31,8 +45,9 @@ public final class BookieSupervisor implements Service {
   private final ScheduledExecutorService checker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("bookie-supervisor").daemon().factory());
-  private volatile EmbeddedBookie bookie;
-  private volatile boolean isStopped;
+  private final DiskIntegrity disk;
+  private volatile State state;
+  private int failureCount;
 
   private BookieSupervisor(
       LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
@@ -41,7 +56,10 @@ public final class BookieSupervisor implements Service {
     this.node = node;
     this.diskSpace = diskSpace;
     diskSpace.refreshState();
-    bookie = LogServerStartup.retryUntilAvailable(this::startBookie);
+    disk =
+        LogServerStartup.retryUntilAvailable(
+            node.health(), () -> new DiskIntegrity(node, settings.logCluster()));
+    state = LogServerStartup.retryUntilAvailable(node.health(), this::startBookie);
   }
 
   /**
@@ -53,14 +71,21 @@ public final class BookieSupervisor implements Service {
       LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
     BookieSupervisor supervisor = new BookieSupervisor(settings, node, diskSpace, bufferBytes);
     supervisor.checker.scheduleWithFixedDelay(
-        supervisor::checkBookie, 0, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        () -> FatalErrors.runOrHalt(supervisor::checkBookie),
+        0,
+        CHECK_INTERVAL_MS,
+        TimeUnit.MILLISECONDS);
     node.health().addReadinessCheck(supervisor::listProblems);
+    node.health().addConditionSource(supervisor::listConditions);
     Gauge.builder("baton.bookkeeper.disk.free", diskSpace::getFreeBytes)
         .baseUnit("bytes")
         .register(node.cluster().meters());
     Gauge.builder(
             "baton.bookkeeper.incomplete.segments",
-            () -> supervisor.bookie.getStatus().incompleteLedgerCount())
+            () ->
+                supervisor.state instanceof Running running
+                    ? running.bookie().getStatus().incompleteLedgerCount()
+                    : Double.NaN)
         .register(node.cluster().meters());
     return supervisor;
   }
@@ -68,53 +93,77 @@ public final class BookieSupervisor implements Service {
   @Override
   public void close() {
     checker.close();
-    stopBookie();
+    stopBookie("the log server is stopping", Long.MAX_VALUE);
   }
 
-  private EmbeddedBookie startBookie() {
+  private State startBookie() {
+    Optional<String> fenceReason = disk.findFenceReason();
+    if (fenceReason.isPresent()) {
+      return new Stopped(fenceReason.get(), Long.MAX_VALUE);
+    }
     if (diskSpace.getFreeBytes() < START_SPACE_BYTES) {
       throw new UnavailableException("the disk of " + node.dataDirectory() + " is full");
     }
-    return new EmbeddedBookie(settings, node, diskSpace, bufferBytes);
+    return new Running(
+        new EmbeddedBookie(settings, node, disk, diskSpace, bufferBytes),
+        ThreadEventLoop.readMonotonicMs());
   }
 
-  private void stopBookie() {
-    if (!isStopped) {
-      isStopped = true;
-      bookie.close();
+  private void stopBookie(String reason, long restartMs) {
+    State previous = state;
+    state = new Stopped(reason, restartMs);
+    if (previous instanceof Running running) {
+      running.bookie().close();
     }
   }
 
   private void checkBookie() {
     diskSpace.refreshState();
-    try {
-      if (isStopped) {
-        bookie = startBookie();
-        isStopped = false;
-      } else if (!bookie.isRunning()) {
-        LOG.error("The log server stopped after a disk error; it restarts when the disk has space");
-        stopBookie();
+    long nowMs = ThreadEventLoop.readMonotonicMs();
+    switch (state) {
+      case Running running -> {
+        if (nowMs - running.startMs() > STABLE_RUN_MS) {
+          failureCount = 0;
+        }
+        disk.findFenceReason()
+            .or(running.bookie()::findFailure)
+            .ifPresent(cause -> handleFailure(cause, nowMs));
       }
-    } catch (UnavailableException e) {
-      LOG.debug("The log server cannot restart yet", e);
-    } catch (RuntimeException | Error e) {
-      FatalErrors.haltProcess(e);
+      case Stopped stopped when nowMs >= stopped.restartMs() -> {
+        try {
+          state = startBookie();
+        } catch (UnavailableException e) {
+          handleFailure(String.valueOf(e.getMessage()), nowMs);
+        }
+      }
+      case Stopped _ -> {}
     }
   }
 
+  private void handleFailure(String cause, long nowMs) {
+    LOG.error("The log server stopped: {}", cause);
+    stopBookie(
+        "the log server stopped: " + cause, nowMs + RESTART_BACKOFF.computeDelayMs(++failureCount));
+  }
+
   private List<String> listProblems() {
-    if (checker.isShutdown()) {
-      return List.of("the log server is stopping");
-    }
-    if (isStopped) {
-      return List.of(
-          "the log server stopped after a disk error, and restarts when the disk has space");
-    }
-    if (!diskSpace.isWritable()) {
-      return List.of("the disk is full, so the log server refuses appends");
-    }
-    return bookie.hasCaughtUp()
-        ? List.of()
-        : List.of("the log server is catching up with its peers");
+    return switch (state) {
+      case Stopped stopped -> List.of(stopped.reason());
+      case Running _ when !diskSpace.isWritable() ->
+          List.of("the disk is full, so the log server refuses appends");
+      case Running running ->
+          running.bookie().hasCaughtUp()
+              ? List.of()
+              : List.of("the log server is catching up with its peers");
+    };
+  }
+
+  private List<NodeCondition> listConditions() {
+    return switch (state) {
+      case Running running -> running.bookie().listConditions();
+      case Stopped stopped when stopped.restartMs() == Long.MAX_VALUE -> List.of();
+      case Stopped stopped ->
+          List.of(new NodeCondition(NodeCondition.Kind.DAMAGE, stopped.reason()));
+    };
   }
 }

@@ -2,17 +2,25 @@ package dev.baton.bookkeeper.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.storage.EntryLoss;
 import dev.baton.common.DurableFiles;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.engine.DiskCounter;
 import dev.baton.node.NodeContext;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a restarted bookie knows enough to rule out that it has lost a confirmed entry.
@@ -26,35 +34,85 @@ final class DiskIntegrity {
   /** An operator creates this file in the data directory to continue without the missing disks. */
   static final String OVERRIDE_FILE = "accept-data-loss";
 
+  private static final Logger LOG = LoggerFactory.getLogger(DiskIntegrity.class);
+
+  private final Path directory;
+
   /** An empty file. No tool that copies files can keep its inode number and change time. */
   private final Path sentinelFile;
 
   private final Path identityFile;
   private final Path overrideFile;
   private final DiskCounter counter;
+  private final long predecessorStopMs;
   private volatile boolean isIntact;
+  private volatile Optional<String> lossDescription = Optional.empty();
 
   /** Blocks for the metadata. The bookie must acknowledge nothing before this returns. */
-  DiskIntegrity(NodeContext node, String logCluster) throws IOException {
-    Path directory = Files.createDirectories(node.dataDirectory().resolve("bookie"));
-    DurableFiles.syncPath(node.dataDirectory());
+  DiskIntegrity(NodeContext node, String logCluster) {
+    directory = node.dataDirectory().resolve("bookie");
+    try {
+      Files.createDirectories(directory);
+      DurableFiles.syncPath(node.dataDirectory());
+    } catch (IOException e) {
+      throw new UnavailableException("cannot create " + directory + ": " + e, e);
+    }
     sentinelFile = directory.resolve("sentinel");
     identityFile = directory.resolve("sentinel-identity");
     overrideFile = node.dataDirectory().resolve(OVERRIDE_FILE);
     counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
-    isIntact =
-        !counter.isStale()
-            && Files.exists(sentinelFile)
-            && Files.exists(identityFile)
-            && Arrays.equals(Files.readAllBytes(identityFile), readSentinelIdentity());
+    isIntact = !counter.isStale() && hasOriginalSentinel();
+    // A predecessor on another disk runs until the counter fences it.
+    predecessorStopMs =
+        ThreadEventLoop.readMonotonicMs()
+            + (counter.isStale()
+                ? BookieSupervisor.CHECK_INTERVAL_MS
+                : -ManagementFactory.getRuntimeMXBean().getUptime());
   }
 
-  /** Returns whether the disk's count is current, and its files are the originals. */
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Makes the bookie deny no entry until its peers have restored it, also after a restart. */
+  void recordLoss(EntryLoss loss) throws IOException {
+    if (isIntact || loss.isProven()) {
+      LOG.warn("The journal may lack acknowledged entries: {}", loss.description());
+      lossDescription = Optional.of(loss.description());
+    }
+    isIntact = false;
+    Files.deleteIfExists(identityFile);
+    DurableFiles.syncPath(directory);
+    if (loss.isProven()) {
+      counter.markStale();
+    }
+  }
+
+  /** Describes the last loss, until the disk is restored. */
+  Optional<String> findLoss() {
+    return lossDescription;
+  }
+
+  Optional<String> findFenceReason() {
+    return counter.findFenceReason();
+  }
+
+  boolean isMetadataRestored() {
+    return counter.isMetadataRestored();
+  }
+
+  /** Returns whether an append that the previous process acknowledged can still be confirmed. */
+  boolean mayHaveAppendsInFlight() {
+    return ThreadEventLoop.readMonotonicMs() - predecessorStopMs
+        <= BookieConnections.APPEND_TIMEOUT_MS;
+  }
+
+  /** Returns whether the disk's count is current, and its files are complete and the originals. */
   boolean isIntact() {
     return isIntact;
   }
 
-  /** Returns whether the disk is proven to be empty or old, and is not restored yet. */
+  /** Returns whether the disk is proven to have lost writes, and is not restored yet. */
   boolean isStale() {
     return counter.isStale();
   }
@@ -79,12 +137,22 @@ final class DiskIntegrity {
       DurableFiles.replaceFile(identityFile, readSentinelIdentity());
       counter.markRestored();
       isIntact = true;
+      lossDescription = Optional.empty();
     }
+    counter.storeIdentity();
   }
 
   /** Makes every earlier copy of the disk stale. Blocks. */
   void advanceCount() {
     counter.advanceCount();
+  }
+
+  private boolean hasOriginalSentinel() {
+    try {
+      return Arrays.equals(Files.readAllBytes(identityFile), readSentinelIdentity());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private byte[] readSentinelIdentity() throws IOException {

@@ -1,30 +1,26 @@
 package dev.baton.bookkeeper.server;
 
 import dev.baton.bookkeeper.client.BookieConnections;
-import dev.baton.bookkeeper.metadata.BookieList;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.bookkeeper.storage.EntryStore;
-import dev.baton.common.CorruptDataException;
-import dev.baton.common.FatalErrors;
-import dev.baton.common.Futures;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.engine.LogServerSettings;
-import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
-import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -41,8 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 final class EmbeddedBookie implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBookie.class);
-
   private static final long STOP_TIMEOUT_MS = 500;
+  private static final long TASK_INTERVAL_MS = 1_000;
 
   private interface Task {
     void run() throws IOException;
@@ -57,48 +53,57 @@ final class EmbeddedBookie implements Service {
   private final GuardedBookie bookie;
   private final LedgerRepairer repairer;
   private final BookieServer server;
-  private final ScheduledExecutorService tasks =
-      Executors.newScheduledThreadPool(
-          5, Thread.ofPlatform().name("bookie-task-", 0).daemon().factory());
+  private final BookieMembership membership;
+  private final LedgerCollector collector;
+  private final BookieConditions conditions;
+  private final List<PeriodicTask> tasks = new ArrayList<>();
+  private volatile boolean hasScrubbedRecentFiles;
 
   /** The number of added entries before the counter last advanced. */
   private volatile long countedEntryCount = -1;
 
   /**
    * Blocks until the bookie listens. Throws {@link UnavailableException}, with nothing started, if
-   * the controllers are down.
+   * the controllers are down or the disk fails.
    */
   EmbeddedBookie(
-      LogServerSettings settings, NodeContext node, DiskSpace diskSpace, int bufferBytes) {
+      LogServerSettings settings,
+      NodeContext node,
+      DiskIntegrity disk,
+      DiskSpace diskSpace,
+      int bufferBytes) {
     this.name = node.self().name();
+    this.disk = disk;
     this.diskSpace = diskSpace;
     ClusterAccess cluster = node.cluster();
     LedgerTable table = new LedgerTable(cluster.metadata(), settings.logCluster());
     TableCache<LedgerRecord> ledgers =
         cluster.awaitTable(LedgerRecord.getTable(settings.logCluster()));
-    publishServers(settings, cluster.metadata());
+    membership = new BookieMembership(settings, cluster);
+    membership.publishServer(settings.findServer(name));
+    guard = new LedgerGuard(table, name);
+    try {
+      storage =
+          new EntryStore(
+              disk.getDirectory().resolve("journal"),
+              bufferBytes,
+              cluster.watchFeatures(),
+              disk::recordLoss);
+    } catch (IOException e) {
+      throw new UnavailableException(
+          "cannot load the journal in " + disk.getDirectory() + ": " + e, e);
+    }
+    collector = new LedgerCollector(cluster, settings.logCluster(), storage, guard, disk);
     try {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
-
-      disk = new DiskIntegrity(node, settings.logCluster());
-      guard = new LedgerGuard(table, name);
       peers = new BookieConnections(settings.logCluster(), cluster);
-      storage = new EntryStore(node.dataDirectory().resolve("bookie/journal"), bufferBytes);
       bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus);
       repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, disk, peers);
       server =
           new BookieServer(
               configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);
-      if (guard.listLimbo().isEmpty()) {
-        disk.markRestored();
-      }
+      attemptTask(this::markRestoredIfDue);
       server.start();
-
-    } catch (CorruptDataException e) {
-      throw new IllegalStateException(
-          "cannot start log server %s: %s; empty the data directory, and it will copy from its peers"
-              .formatted(name, e.getMessage()),
-          e);
     } catch (IOException
         | BookieException
         | InterruptedException
@@ -107,20 +112,32 @@ final class EmbeddedBookie implements Service {
         | SecurityException e) {
       throw new IllegalStateException("cannot start log server " + name + ": " + e.getMessage(), e);
     }
+    conditions =
+        new BookieConditions(name, ledgers, membership, disk, storage, repairer, collector);
     if (disk.isStale()) {
-      LOG.warn("The disk of {} is empty or old; restoring it from the other log servers", name);
+      LOG.warn("The disk of {} is empty, old or damaged; restoring it from its peers", name);
     }
     scheduleTask("disk counter", this::advanceCounter);
+    scheduleTask("journal inventory", storage::syncInventory);
+    scheduleTask("bookie membership", membership::dropRemovedServers);
     scheduleTask("limbo resolution", new LimboResolver(name, guard, disk, peers)::resolveBounds);
-    scheduleTask("repair", repairer::repairLedgers);
+    scheduleTask("ledger repair", this::repairLedgers);
+    scheduleTask("ledger collection", collector::collectGarbage);
+    scheduleTask("journal scrub", this::scrubFiles);
     scheduleTask(
-        "garbage collection", new LedgerCollector(table, ledgers, storage, guard)::collectGarbage);
-    scheduleTask(
-        "file maintenance", () -> storage.maintainFiles(ThreadEventLoop.readMonotonicMs()));
+        "journal maintenance",
+        () ->
+            storage.maintainFiles(
+                ThreadEventLoop.readMonotonicMs(), new PeerEntrySource(name, ledgers, peers)));
   }
 
-  boolean isRunning() {
-    return server.isRunning() && !storage.hasFailed();
+  /** Returns why this run must end. */
+  Optional<String> findFailure() {
+    return server.isRunning() ? storage.findFailure() : Optional.of("its network server stopped");
+  }
+
+  List<NodeCondition> listConditions() {
+    return conditions.listConditions();
   }
 
   BookieStatus getStatus() {
@@ -133,52 +150,34 @@ final class EmbeddedBookie implements Service {
   }
 
   /**
-   * Returns whether it has the entries that it missed, so that the next bookie may be restarted.
+   * Returns whether it has intact copies of all its entries, so that the next bookie may be
+   * restarted.
    */
   boolean hasCaughtUp() {
-    return guard.listLimbo().isEmpty() && repairer.hasFinishedPass() && disk.isIntact();
+    return guard.listLimbo().isEmpty()
+        && repairer.isComplete()
+        && disk.isIntact()
+        && hasScrubbedRecentFiles
+        && storage.listDamage().isEmpty();
   }
 
   @Override
   public void close() {
     bookie.refuseWrites();
-
-    tasks.shutdownNow();
-    tasks.close();
+    tasks.forEach(PeriodicTask::close);
+    tasks.forEach(PeriodicTask::interruptAndAwait);
     server.shutdown();
     storage.close();
-
     peers.close();
     // A copy of the disk from before the last append is stale from now on.
-    CompletableFuture.runAsync(
-            () -> runTask("disk counter", disk::advanceCount), Thread::startVirtualThread)
+    CompletableFuture.runAsync(() -> attemptTask(disk::advanceCount), Thread::startVirtualThread)
         .completeOnTimeout(null, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .join();
   }
 
-  /**
-   * Keeps the servers that joined after this node was configured, unless an operator has removed
-   * them.
-   */
-  private static void publishServers(LogServerSettings settings, MetadataStore metadata) {
-    Set<String> members = Futures.awaitResult(metadata.readTable(Tables.NODES)).keySet();
-    Futures.awaitResult(
-        metadata.updateEntry(
-            BookieList.TABLE,
-            settings.logCluster(),
-            list ->
-                list.orElse(BookieList.EMPTY).withServers(settings.servers(), members::contains)));
-  }
-
   /** An idle bookie leaves its counter alone, because a copy of its disk would lack nothing. */
   private void advanceCounter() throws IOException {
-
-    if (guard.listLimbo().isEmpty()) {
-      if (disk.isStale()) {
-        LOG.info("Restored the open segments of {}", name);
-      }
-      disk.markRestored();
-    }
+    markRestoredIfDue();
     long entryCount = storage.getAddedEntryCount();
     if (!disk.isStale() && entryCount != countedEntryCount) {
       disk.advanceCount();
@@ -186,17 +185,48 @@ final class EmbeddedBookie implements Service {
     }
   }
 
-  private void scheduleTask(String taskName, Task task) {
-    tasks.scheduleWithFixedDelay(() -> runTask(taskName, task), 0, 1, TimeUnit.SECONDS);
+  private void markRestoredIfDue() throws IOException {
+    if (guard.listLimbo().isEmpty()) {
+      if (disk.isStale()) {
+        LOG.info("Restored the open segments of {}", name);
+      }
+      disk.markRestored();
+    }
   }
 
-  private static void runTask(String taskName, Task task) {
+  private void repairLedgers() {
+    repairer.repairLedgers();
+    if (disk.isIntact() && repairer.isComplete()) {
+      storage.releaseDamagedFiles();
+    }
+  }
+
+  private void scrubFiles() {
+    storage.scrubFiles(ThreadEventLoop.readMonotonicMs());
+    hasScrubbedRecentFiles = true;
+  }
+
+  private void scheduleTask(String taskName, Task task) {
+    tasks.add(
+        new PeriodicTask(
+            taskName,
+            TASK_INTERVAL_MS,
+            () -> true,
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | CompletionException e) {
+                throw new UnavailableException(e.toString(), e);
+              }
+            }));
+  }
+
+  /** Runs a task that a later run or the next start repeats if it fails. */
+  private static void attemptTask(Task task) {
     try {
       task.run();
-    } catch (IOException | UnavailableException | CorruptDataException | CompletionException e) {
-      LOG.debug("The {} task will be retried", taskName, e);
-    } catch (RuntimeException e) {
-      FatalErrors.haltProcess(e);
+    } catch (IOException | UnavailableException e) {
+      LOG.warn("Cannot record the state of the disk: {}", e.getMessage());
     }
   }
 }

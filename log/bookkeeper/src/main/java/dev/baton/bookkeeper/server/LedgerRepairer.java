@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.bookkeeper.client.BookieConnections;
-import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryStore;
-import dev.baton.common.CorruptDataException;
 import dev.baton.common.Futures;
-import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +24,6 @@ import java.util.stream.Collectors;
  * it.
  */
 final class LedgerRepairer {
-  private static final int BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_ENTRY_COUNT = 1_024;
   private static final int MAX_BYTES_PER_SECOND = 64 << 20;
 
@@ -43,13 +39,18 @@ final class LedgerRepairer {
   /** By ledger: below this offset, every entry that any bookie has is stored here. */
   private final Map<Long, Long> verifiedEnds = new HashMap<>();
 
-  private final Set<String> failedPeers = new HashSet<>();
+  /** By ledger: the lowest offset below its verified end that no bookie had. */
+  private final Map<Long, Long> absentOffsets = new HashMap<>();
+
+  /** The ledgers that the previous pass could not complete. */
+  private Set<Long> failedLedgerIds = Set.of();
 
   /** The journal syncs in order, so this covers all earlier copies. */
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
 
   private volatile int incompleteLedgerCount;
-  private volatile boolean hasFinishedPass;
+  private volatile boolean isComplete;
+  private volatile List<String> lostEntries = List.of();
 
   LedgerRepairer(
       String self,
@@ -72,30 +73,68 @@ final class LedgerRepairer {
   void repairLedgers() {
     List<LedgerRecord> assigned =
         ledgers.listValues().stream().filter(ledger -> ledger.bookies().contains(self)).toList();
-    verifiedEnds
-        .keySet()
-        .retainAll(assigned.stream().map(LedgerRecord::ledgerId).collect(Collectors.toSet()));
-    failedPeers.clear();
+    Set<Long> assignedIds =
+        assigned.stream().map(LedgerRecord::ledgerId).collect(Collectors.toSet());
+    verifiedEnds.keySet().retainAll(assignedIds);
+    absentOffsets.keySet().retainAll(assignedIds);
+    PeerEntrySource source = new PeerEntrySource(self, ledgers, peers);
+    lostEntries = recheckAbsentEntries(assigned, source);
     List<LedgerRecord> incomplete =
         assigned.stream().filter(ledger -> !verifyLedger(ledger, getTargetEnd(ledger))).toList();
     endLimbo(assigned);
     int remainingCount = incomplete.size();
     incompleteLedgerCount = remainingCount;
+    Set<Long> failedIds = new HashSet<>();
     for (LedgerRecord ledger : incomplete) {
-      if (repairLedger(ledger.ledgerId(), getTargetEnd(ledger))) {
+      if (repairLedger(ledger.ledgerId(), getTargetEnd(ledger), source)) {
         incompleteLedgerCount = --remainingCount;
+        continue;
+      }
+      failedIds.add(ledger.ledgerId());
+      // An intact disk has all that it acknowledged, so a failing peer must not keep it in limbo.
+      if (disk.isIntact() && failedLedgerIds.contains(ledger.ledgerId())) {
+        guard.clearLimbo(ledger.ledgerId());
       }
     }
+    failedLedgerIds = failedIds;
     endLimbo(incomplete);
-    hasFinishedPass = true;
+    isComplete = failedIds.isEmpty() && assigned.stream().noneMatch(this::lacksConfirmedEntry);
   }
 
   int getIncompleteLedgerCount() {
     return incompleteLedgerCount;
   }
 
-  boolean hasFinishedPass() {
-    return hasFinishedPass;
+  /** Returns whether the last pass left no known entry uncopied. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Names the first entry of each closed ledger that none of its bookies has. */
+  List<String> listLostEntries() {
+    return lostEntries;
+  }
+
+  private boolean lacksConfirmedEntry(LedgerRecord ledger) {
+    return ledger.isClosed()
+        && absentOffsets.getOrDefault(ledger.ledgerId(), Long.MAX_VALUE) < ledger.end();
+  }
+
+  /** Names the entries that are still lost, and makes the pass verify the other ledgers again. */
+  private List<String> recheckAbsentEntries(List<LedgerRecord> assigned, PeerEntrySource source) {
+    List<String> descriptions = new ArrayList<>();
+    for (LedgerRecord ledger : assigned.stream().filter(this::lacksConfirmedEntry).toList()) {
+      long offset = requireNonNull(absentOffsets.get(ledger.ledgerId()));
+      if (offset >= ledger.trimOffset()
+          && !storage.containsEntry(ledger.ledgerId(), offset)
+          && source.readBatch(ledger, offset, offset + 1).isEmpty()) {
+        descriptions.add("offset %d of segment %s".formatted(offset, ledger.segment()));
+      } else {
+        absentOffsets.remove(ledger.ledgerId());
+        verifiedEnds.put(ledger.ledgerId(), offset);
+      }
+    }
+    return descriptions;
   }
 
   private long getTargetEnd(LedgerRecord ledger) {
@@ -139,7 +178,7 @@ final class LedgerRepairer {
   }
 
   /** Looks the ledger up for each batch, because it may be trimmed or deleted meanwhile. */
-  private boolean repairLedger(long ledgerId, long targetEnd) {
+  private boolean repairLedger(long ledgerId, long targetEnd, PeerEntrySource source) {
     while (true) {
       LedgerRecord ledger = ledgers.getValue(LedgerRecord.toKey(ledgerId)).orElse(null);
       if (ledger == null || verifyLedger(ledger, targetEnd)) {
@@ -147,62 +186,43 @@ final class LedgerRepairer {
       }
       if (!bookie.isWritable()
           || lastCopy.isCompletedExceptionally()
-          || !copyBatch(ledger, requireNonNull(verifiedEnds.get(ledgerId)), targetEnd)) {
+          || !copyBatch(ledger, requireNonNull(verifiedEnds.get(ledgerId)), targetEnd, source)) {
         return false;
       }
     }
   }
 
   /** Returns false if no running peer has the entry at {@code missingOffset}, and it may exist. */
-  private boolean copyBatch(LedgerRecord ledger, long missingOffset, long targetEnd) {
+  private boolean copyBatch(
+      LedgerRecord ledger, long missingOffset, long targetEnd, PeerEntrySource source) {
     long gapEnd =
         skipEntries(
             ledger.ledgerId(),
             missingOffset,
             Math.min(targetEnd, missingOffset + MAX_BATCH_ENTRY_COUNT),
             false);
-    for (String peer : ledger.listPeers(self)) {
-      List<StoredEntry> entries = readFromPeer(peer, ledger.ledgerId(), missingOffset, gapEnd);
-      if (!entries.isEmpty()) {
-        entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
-        bandwidth.acquire(
-            entries.stream()
-                .mapToInt(entry -> entry.header().length + entry.payload().length)
-                .sum());
-        return true;
-      }
+    List<StoredEntry> entries = source.readBatch(ledger, missingOffset, gapEnd);
+    if (!entries.isEmpty()) {
+      entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
+      bandwidth.acquire(
+          entries.stream().mapToInt(entry -> entry.header().length + entry.payload().length).sum());
+      return true;
     }
-    if (!isAbsenceProven(ledger)) {
+    if (!source.haveAllPeersAnswered(ledger) || !isAbsenceProven(ledger)) {
       return false;
     }
-    // No bookie has the entry: it was trimmed, or is a gap among appends that were never confirmed.
+    absentOffsets.putIfAbsent(ledger.ledgerId(), missingOffset);
+    // No bookie has the entry: it was trimmed or lost, or is a gap among unconfirmed appends.
     verifiedEnds.put(ledger.ledgerId(), missingOffset + 1);
     return true;
   }
 
   private boolean isAbsenceProven(LedgerRecord ledger) {
-    if (!Collections.disjoint(failedPeers, ledger.bookies())) {
-      return false;
-    }
     // A peer's disk may have been lost since the limbo was bounded.
     return ledger.isClosed()
         || !disk.isStale()
         || disk.canProveEntryAbsent(
             ledger.selectPeers(self, Futures.awaitResult(peers.readStatuses())));
-  }
-
-  private List<StoredEntry> readFromPeer(
-      String peer, long ledgerId, long fromOffset, long endOffset) {
-    try {
-      return failedPeers.contains(peer)
-          ? List.of()
-          : Futures.awaitResult(
-              peers.readEntries(
-                  peer, new EntryRange(ledgerId, fromOffset, endOffset, BATCH_BYTES, false)));
-    } catch (UnavailableException | CorruptDataException _) {
-      failedPeers.add(peer);
-      return List.of();
-    }
   }
 
   private long skipEntries(long ledgerId, long fromOffset, long endOffset, boolean areStored) {

@@ -4,7 +4,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.Futures;
-import java.lang.management.ManagementFactory;
+import dev.baton.common.UnavailableException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,12 +37,7 @@ final class LimboResolver {
             .filter(limbo -> !limbo.isBounded())
             .map(LedgerGuard.Limbo::ledger)
             .toList();
-    // An append that the previous process acknowledged can reach a peer, and be confirmed, until
-    // its
-    // timeout.
-    boolean appendsMayBeInFlight =
-        ManagementFactory.getRuntimeMXBean().getUptime() <= BookieConnections.APPEND_TIMEOUT_MS;
-    if (unbounded.isEmpty() || (!disk.isIntact() && appendsMayBeInFlight)) {
+    if (unbounded.isEmpty() || (!disk.isIntact() && disk.mayHaveAppendsInFlight())) {
       return;
     }
     Map<String, BookieStatus> statuses = Futures.awaitResult(peers.readStatuses());
@@ -57,14 +52,23 @@ final class LimboResolver {
     if (!disk.canProveEntryAbsent(running)) {
       return FutureUtils.Void();
     }
-    return Futures.collectAll(
-            running.stream()
-                .map(peer ->
-                    peers
-                        .readLastEntry(peer.name(), ledger.ledgerId())
-                        .thenApply(entry -> entry.map(last -> last.offset() + 1).orElse(0L)))
-                .toList())
+    return Futures.collectAll(running.stream().map(peer -> readEnd(ledger, peer.name())).toList())
         .thenAccept(
             ends -> guard.boundLimbo(ledger.ledgerId(), ends.stream().reduce(0L, Math::max)));
+  }
+
+  /** An intact disk needs no peer, so for it a peer that fails counts as one that is down. */
+  private CompletableFuture<Long> readEnd(LedgerRecord ledger, String peer) {
+    return peers
+        .readLastEntry(peer, ledger.ledgerId())
+        .thenApply(entry -> entry.map(last -> last.offset() + 1).orElse(0L))
+        .exceptionally(failure -> {
+          if (disk.isIntact()) {
+            return 0L;
+          }
+          throw new UnavailableException(
+              "cannot read the last entry of segment %s from %s: %s"
+                  .formatted(ledger.segment(), peer, Futures.unwrapCause(failure).getMessage()));
+        });
   }
 }

@@ -2,26 +2,36 @@ package dev.baton.bookkeeper.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Maps each stored entry to its run. It does no I/O. Thread-safe; its monitor also guards the runs
  * and the files.
  */
 final class EntryIndex {
-  /** An entry's run, and the run's locations unless only the index file has them. */
-  record Lookup(EntryRun run, @Nullable ByteBuffer locations) {}
+  /** A run with its current end, and its locations unless only the index file has them. */
+  record Lookup(EntryRun run, long endOffset, @Nullable ByteBuffer locations) {
+    private Lookup(EntryRun run) {
+      this(run, run.endOffset(), run.getLocations());
+    }
+  }
 
   private static final class Ledger {
-    /** The live runs, by first offset. */
+    /** The live runs, by first offset. They may overlap, but none contains another. */
     final NavigableMap<Long, EntryRun> runs = new TreeMap<>();
 
     long trimOffset;
@@ -31,10 +41,31 @@ final class EntryIndex {
       Map.Entry<Long, EntryRun> floor = runs.floorEntry(offset);
       return floor != null && offset < floor.getValue().endOffset() ? floor.getValue() : null;
     }
+
+    /** Runs overlap if entries were copied from peers while their own file was unreadable. */
+    void insertRun(EntryRun run) {
+      EntryRun existing = findRun(run.firstOffset);
+      if (existing != null && existing.endOffset() >= run.endOffset()) {
+        releaseRun(run);
+        return;
+      }
+      for (EntryRun other : List.copyOf(runs.subMap(run.firstOffset, run.endOffset()).values())) {
+        if (other.endOffset() <= run.endOffset()) {
+          runs.remove(other.firstOffset);
+          releaseRun(other);
+        }
+      }
+      runs.put(run.firstOffset, run);
+    }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(EntryIndex.class);
 
   private final Map<Long, Ledger> ledgers = new HashMap<>();
   private final Map<JournalFileName, JournalFile> files = new LinkedHashMap<>();
+
+  /** The ledger ID of each run in {@link #files}, live or not. */
+  private final Multiset<Long> runCounts = HashMultiset.create();
 
   /** Returns whether the entry is neither stored nor trimmed. */
   synchronized boolean needsEntry(long ledgerId, long offset) {
@@ -52,35 +83,52 @@ final class EntryIndex {
     Ledger ledger = getLedger(ledgerId);
     EntryRun run = ledger.findRun(offset - 1);
     if (run == null || !run.file.equals(file) || run.endOffset() != offset) {
-      run = file.addRun(ledgerId, offset);
+      run = addRun(file, ledgerId, offset);
       ledger.runs.put(offset, run);
     }
     run.addEntry(location);
-    file.addBytes(location.length());
+    file.addEntry(location.length());
   }
 
   /** Adds a whole file in one step. Its runs keep their ordinals, also where they are adjacent. */
-  synchronized void addIndexedFile(JournalFileName name, List<IndexFile.Run> storedRuns) {
+  synchronized JournalFile addRuns(JournalFileName name, List<IndexFile.Run> storedRuns) {
     JournalFile file = addFile(name);
     for (IndexFile.Run stored : storedRuns) {
-      EntryRun run = file.addRun(stored.ledgerId(), stored.firstOffset());
+      EntryRun run = addRun(file, stored.ledgerId(), stored.firstOffset());
       for (int index = 0; index < stored.entryCount(); index++) {
-        run.addEntry(EntryRun.Location.readFrom(stored.locations(), index));
+        EntryRun.Location location = EntryRun.Location.readFrom(stored.locations(), index);
+        run.addEntry(location);
+        file.addEntry(location.length());
       }
-      file.addBytes(run.byteCount());
-      // A compacted copy replaces its original.
-      EntryRun replaced = getLedger(run.ledgerId).runs.put(run.firstOffset, run);
-      if (replaced != null) {
-        releaseRun(replaced);
+      getLedger(run.ledgerId).insertRun(run);
+    }
+    return file;
+  }
+
+  /** Replaces {@code file} in one step with its rewritten and indexed {@code successor}. */
+  synchronized void replaceFile(
+      JournalFile file, JournalFileName successor, List<IndexFile.Run> storedRuns) {
+    for (EntryRun run : file.runs) {
+      if (isLive(run)) {
+        getLedger(run.ledgerId).runs.remove(run.firstOffset);
       }
     }
-    markIndexed(file);
+    removeFile(file);
+    markIndexed(addRuns(successor, storedRuns));
+  }
+
+  /** Ignores a file that was removed, because a read can race with its deletion. */
+  synchronized void markDamaged(JournalFile file, String description) {
+    if (file.damage == null && files.containsKey(file.name)) {
+      LOG.warn("Found damage: {}", description);
+      file.damage = description;
+    }
   }
 
   synchronized @Nullable Lookup findEntry(long ledgerId, long offset) {
     Ledger ledger = ledgers.get(ledgerId);
     EntryRun run = ledger == null || offset < ledger.trimOffset ? null : ledger.findRun(offset);
-    return run == null ? null : new Lookup(run, run.getLocations());
+    return run == null ? null : new Lookup(run);
   }
 
   /** Returns the highest stored offset, or -1. */
@@ -105,6 +153,11 @@ final class EntryIndex {
     return List.copyOf(ledgers.keySet());
   }
 
+  /** Returns the ledgers that a restart would load, among them deleted ones. */
+  synchronized Set<Long> listLedgerIdsOnDisk() {
+    return Set.copyOf(runCounts.elementSet());
+  }
+
   /** Releases the runs that lie wholly below {@code offset}. */
   synchronized void trimLedger(long ledgerId, long offset) {
     Ledger ledger = getLedger(ledgerId);
@@ -127,6 +180,11 @@ final class EntryIndex {
         .toList();
   }
 
+  synchronized Map<JournalFileName, Integer> countEntriesByFile(long fileNumber) {
+    return listFiles(fileNumber, _ -> true).stream()
+        .collect(Collectors.toMap(file -> file.name, JournalFile::countEntries));
+  }
+
   /** Returns the content of the index file that {@code file} does not have yet. */
   synchronized List<IndexFile.Run> exportRuns(JournalFile file) {
     return file.runs.stream()
@@ -140,12 +198,18 @@ final class EntryIndex {
     file.runs.forEach(EntryRun::dropLocations);
   }
 
-  synchronized List<EntryRun> listLiveRuns(JournalFile file) {
-    return file.runs.stream().filter(this::isLive).toList();
+  synchronized List<Lookup> listLiveRuns(JournalFile file) {
+    return file.runs.stream().filter(this::isLive).map(Lookup::new).toList();
   }
 
   synchronized void removeFile(JournalFile file) {
     files.remove(file.name);
+    file.runs.forEach(run -> runCounts.remove(run.ledgerId));
+  }
+
+  private EntryRun addRun(JournalFile file, long ledgerId, long firstOffset) {
+    runCounts.add(ledgerId);
+    return file.addRun(ledgerId, firstOffset);
   }
 
   private boolean isLive(EntryRun run) {

@@ -4,15 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.common.DurableFiles;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class EntryStore implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EntryStore.class);
 
   private final EntryIndex index = new EntryIndex();
+  private final JournalInventory inventory;
+  private final JournalReader reader;
+  private final JournalScrubber scrubber;
   private final JournalFiles files;
   private final Journal journal;
   private final AtomicLong addedEntryCount = new AtomicLong();
@@ -39,12 +43,22 @@ public final class EntryStore implements Service {
   /**
    * Loads what {@code directory} holds. The latest {@code bufferBytes} are then read from memory.
    */
-  public EntryStore(Path directory, int bufferBytes) throws IOException {
+  public EntryStore(
+      Path directory, int bufferBytes, FeatureGate features, EntryLoss.Listener listener)
+      throws IOException {
     Files.createDirectories(directory);
     DurableFiles.syncPath(requireNonNull(directory.toAbsolutePath().getParent()));
-    files = new JournalFiles(directory, index);
-    currentFileNumber = files.loadFiles();
-    journal = new Journal(directory, currentFileNumber, bufferBytes);
+    if (Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
+      LOG.warn("{} is on a file system in memory, so a reboot loses its entries", directory);
+    }
+    inventory = new JournalInventory(directory, features);
+    reader = new JournalReader(directory, index);
+    files = new JournalFiles(directory, index, reader, inventory);
+    currentFileNumber =
+        new JournalLoader(directory, index, inventory.readContents(listener), listener).loadFiles();
+    files.writeManifest(currentFileNumber);
+    journal = new Journal(directory, currentFileNumber, bufferBytes, inventory);
+    scrubber = new JournalScrubber(index, reader, journal);
   }
 
   /**
@@ -52,7 +66,6 @@ public final class EntryStore implements Service {
    * Blocks while the disk is too far behind.
    */
   public CompletableFuture<Void> addEntry(ByteBuf entry) throws IOException, InterruptedException {
-    // After a crash, a damaged entry would hide the later ones of its file.
     if (!StoredEntry.isIntact(entry)) {
       throw new IOException("an added entry fails its checksum");
     }
@@ -75,12 +88,15 @@ public final class EntryStore implements Service {
     }
   }
 
-  /** Returns a copy of the entry, which the caller must release, or null if it is not stored. */
+  /**
+   * Returns a copy of the entry, which the caller must release, or null if it is not stored. Throws
+   * if it is damaged.
+   */
   public @Nullable ByteBuf readEntry(long ledgerId, long offset) throws IOException {
     try {
       return copyEntry(ledgerId, offset);
-    } catch (NoSuchFileException _) {
-      // The file was compacted or deleted after the lookup.
+    } catch (IOException _) {
+      // The file may have been rewritten or deleted after the lookup.
       return copyEntry(ledgerId, offset);
     }
   }
@@ -107,6 +123,11 @@ public final class EntryStore implements Service {
     return index.listLedgerIds();
   }
 
+  /** Returns the ledgers that a restart would load, among them deleted ones. */
+  public Set<Long> listLedgerIdsOnDisk() {
+    return index.listLedgerIdsOnDisk();
+  }
+
   /** Discards the entries below {@code offset}. A restart may bring some of them back. */
   public void trimLedger(long ledgerId, long offset) {
     index.trimLedger(ledgerId, offset);
@@ -118,28 +139,66 @@ public final class EntryStore implements Service {
   }
 
   /**
-   * Returns the space of discarded entries, and indexes complete files. One thread at a time calls
-   * it.
+   * Frees the space of discarded entries, indexes complete files, and repairs damaged ones from
+   * {@code source}. One thread at a time calls it.
    */
-  public void maintainFiles(long monotonicMs) throws IOException {
-    files.maintainFiles(Math.min(currentFileNumber, journal.getOpenFileNumber()), monotonicMs);
+  public void maintainFiles(long monotonicMs, EntrySource source) throws IOException {
+    files.maintainFiles(getOpenFileNumber(), monotonicMs, source);
   }
 
-  /** Returns whether a write has failed, after which only a new instance can add entries. */
-  public boolean hasFailed() {
-    return journal.hasFailed();
+  /** Verifies the files that are due. One thread at a time calls it, about once per second. */
+  public void scrubFiles(long monotonicMs) {
+    scrubber.scrubFiles(monotonicMs);
+  }
+
+  /** Makes the record of the fsynced entries survive a power loss. */
+  public void syncInventory() throws IOException {
+    inventory.syncTail();
+  }
+
+  /** Describes each file that is known to be damaged. */
+  public List<String> listDamage() {
+    return listDamagedFiles().stream().map(JournalFile::describeDamage).toList();
+  }
+
+  /** Permits the rewrite of files that lost entries, once all needed entries are stored again. */
+  public void releaseDamagedFiles() {
+    listDamagedFiles().forEach(file -> file.hasUnknownEntries = false);
+  }
+
+  /**
+   * Returns why the store must be closed and loaded again: a write has failed, an index must be
+   * rebuilt, or the open file must be completed before it can be repaired.
+   */
+  public Optional<String> findFailure() {
+    return journal
+        .findFailure()
+        .or(() ->
+            listDamagedFiles().stream()
+                .filter(file -> file.isIndexFileDamaged || file.name.number() >= currentFileNumber)
+                .map(JournalFile::describeDamage)
+                .findFirst());
   }
 
   @Override
   public synchronized void close() {
     journal.close();
-    try {
-      if (!journal.hasFailed()) {
+    try (inventory) {
+      if (journal.findFailure().isEmpty()) {
         files.writeIndexFiles(Long.MAX_VALUE);
       }
+      inventory.syncTail();
     } catch (IOException e) {
-      LOG.warn("Cannot write an index, so the next start will rebuild it: {}", e.toString());
+      LOG.warn("Cannot complete the journal, so the next start will scan it: {}", e.toString());
     }
+  }
+
+  private long getOpenFileNumber() {
+    return Math.min(currentFileNumber, journal.getOpenFileNumber());
+  }
+
+  private List<JournalFile> listDamagedFiles() {
+    return index.listFiles(Long.MAX_VALUE, file -> file.damage != null);
   }
 
   private @Nullable ByteBuf copyEntry(long ledgerId, long offset) throws IOException {
@@ -149,15 +208,12 @@ public final class EntryStore implements Service {
     }
     EntryRun run = lookup.run();
     JournalFileName name = run.file.name;
-    ByteBuffer locations =
-        lookup.locations() != null ? lookup.locations() : files.readLocations(run);
-    EntryRun.Location location =
-        EntryRun.Location.readFrom(locations, (int) (offset - run.firstOffset));
+    EntryRun.Location location = reader.locateEntry(lookup, offset);
     long position = name.number() * JournalFormat.FILE_BYTES + location.position();
     ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(location.length());
     try {
       if (name.generation() > 0 || !journal.copyFromMemory(position, location.length(), copy)) {
-        files.readEntry(name, location, copy);
+        reader.readEntry(run, offset, location, copy);
       }
       return copy.retain();
     } finally {

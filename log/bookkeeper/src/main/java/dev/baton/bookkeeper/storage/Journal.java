@@ -8,32 +8,38 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Appends entries to a {@link JournalBuffer}, and fsyncs them in groups on a thread of its own. The
  * first failed write is final, because the file's content is unknown after it. Thread-safe.
  */
 final class Journal implements Service {
-  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
-
   /** An fsync costs about the same CPU at any size. Below this mean rate, none is delayed. */
   private static final int MAX_SYNCS_PER_SECOND = 125;
 
   private final JournalBuffer buffer;
+  private final JournalInventory inventory;
   private final int maxUnsyncedBytes;
   private final Thread thread;
   private CompletableFuture<Void> nextSync = new CompletableFuture<>();
+
+  /** By number, the entry counts of the files that the next group extends. */
+  private Map<Long, Integer> nextEntryCounts = new HashMap<>();
+
+  private int fileEntryCount;
   private boolean isSyncRequested;
   private volatile long syncedEnd;
   private volatile @Nullable IOException failure;
   private boolean isClosed;
 
   /** Starts the journal at the beginning of the file {@code fileNumber}, which must not exist. */
-  Journal(Path directory, long fileNumber, int bufferBytes) {
+  Journal(Path directory, long fileNumber, int bufferBytes, JournalInventory inventory) {
+    this.inventory = inventory;
     syncedEnd = fileNumber * JournalFormat.FILE_BYTES;
     buffer = new JournalBuffer(bufferBytes, syncedEnd);
     maxUnsyncedBytes = Math.min(bufferBytes, JournalFormat.FILE_BYTES);
@@ -61,7 +67,9 @@ final class Journal implements Service {
     }
     if (buffer.end() % JournalFormat.FILE_BYTES == 0) {
       buffer.appendBytes(Unpooled.wrappedBuffer(JournalFormat.createHeader()));
+      fileEntryCount = 0;
     }
+    nextEntryCounts.put(buffer.end() / JournalFormat.FILE_BYTES, ++fileEntryCount);
     buffer.appendBytes(Unpooled.copyInt(entry.readableBytes()));
     long position = buffer.end();
     buffer.appendBytes(entry.duplicate());
@@ -92,8 +100,12 @@ final class Journal implements Service {
     return syncedEnd / JournalFormat.FILE_BYTES;
   }
 
-  boolean hasFailed() {
-    return failure != null;
+  boolean isSynced(long fileNumber, int position) {
+    return fileNumber * JournalFormat.FILE_BYTES + position < syncedEnd;
+  }
+
+  Optional<String> findFailure() {
+    return Optional.ofNullable(failure).map(IOException::getMessage);
   }
 
   /** Blocks until the requested syncs are done. */
@@ -113,20 +125,23 @@ final class Journal implements Service {
       while (awaitSyncRequest()) {
         syncRate.acquire();
         long groupEnd;
+        Map<Long, Integer> entryCounts;
         synchronized (this) {
           buffer.appendPadding(JournalFormat.BLOCK_BYTES);
           groupEnd = buffer.end();
+          entryCounts = nextEntryCounts;
+          nextEntryCounts = new HashMap<>();
           group = nextSync;
           nextSync = new CompletableFuture<>();
           isSyncRequested = false;
         }
         output.writeRange(buffer, syncedEnd, groupEnd);
+        inventory.recordSynced(entryCounts);
         syncedEnd = groupEnd;
         group.complete(null);
       }
     } catch (IOException | InterruptedException e) {
-      LOG.error("Cannot write the journal in {}: {}", directory, e.toString());
-      failJournal(new IOException("cannot write the journal", e));
+      failJournal(new IOException("cannot write the journal in " + directory + ": " + e, e));
       group.completeExceptionally(e);
     }
   }

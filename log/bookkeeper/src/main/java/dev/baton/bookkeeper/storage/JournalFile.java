@@ -1,10 +1,13 @@
 package dev.baton.bookkeeper.storage;
 
+import dev.baton.common.Backoff;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a journal file holds, and how much of it is still needed. Guarded by the {@link EntryIndex}.
+ * What a journal file holds, and how much of it is still needed. Guarded by the {@link EntryIndex},
+ * except for the volatile fields.
  */
 final class JournalFile {
   private static final double MAX_SPARSE_SHARE = 0.3;
@@ -17,12 +20,29 @@ final class JournalFile {
 
   private static final long MAX_COMPACTION_DELAY_MS = 30_000;
 
+  private static final Backoff REWRITE_BACKOFF = new Backoff(500, 30_000);
   private static final long NOT_SPARSE = Long.MAX_VALUE;
 
   final JournalFileName name;
   final List<EntryRun> runs = new ArrayList<>();
-  boolean hasIndexFile;
+  volatile boolean hasIndexFile;
+  volatile boolean isIndexFileDamaged;
 
+  /** The first failure that was seen in this file. */
+  volatile @Nullable String damage;
+
+  /**
+   * It may hold entries that its scan missed, so it stays as it is until peers have supplied them.
+   */
+  volatile boolean hasUnknownEntries;
+
+  private volatile @Nullable String rewriteFailure;
+
+  // Confined to the thread that maintains the files.
+  private int failedRewriteCount;
+  private long earliestRewriteMs = Long.MIN_VALUE;
+
+  private int entryCount;
   private long totalBytes;
   private long liveBytes;
   private long sparseSinceMs = NOT_SPARSE;
@@ -36,7 +56,8 @@ final class JournalFile {
     return runs.getLast();
   }
 
-  void addBytes(int byteCount) {
+  void addEntry(int byteCount) {
+    entryCount++;
     totalBytes += byteCount;
     liveBytes += byteCount;
   }
@@ -46,11 +67,30 @@ final class JournalFile {
   }
 
   boolean isDead() {
-    return liveBytes == 0;
+    return liveBytes == 0 && !hasUnknownEntries;
+  }
+
+  int countEntries() {
+    return entryCount;
+  }
+
+  String describeDamage() {
+    return damage + (rewriteFailure == null ? "" : "; the repair failed: " + rewriteFailure);
+  }
+
+  boolean isRewriteDue(long nowMs) {
+    return !hasUnknownEntries
+        && nowMs >= earliestRewriteMs
+        && (damage != null || isCompactionDue(nowMs));
+  }
+
+  void postponeRewrite(long nowMs, String failure) {
+    rewriteFailure = failure;
+    earliestRewriteMs = nowMs + REWRITE_BACKOFF.computeDelayMs(++failedRewriteCount);
   }
 
   /** Returns whether the file has been sparse for long enough, counted from the first such call. */
-  boolean isCompactionDue(long nowMs) {
+  private boolean isCompactionDue(long nowMs) {
     double liveShare = (double) liveBytes / totalBytes;
     if (liveShare > MAX_SPARSE_SHARE) {
       return false;

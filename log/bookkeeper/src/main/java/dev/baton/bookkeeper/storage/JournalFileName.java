@@ -1,52 +1,23 @@
 package dev.baton.bookkeeper.storage;
 
-import dev.baton.common.DurableFiles;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Names a journal file and its index. Each compaction raises the {@code generation}. */
+/** Names a journal file and its index. Each rewrite raises the {@code generation}. */
 record JournalFileName(long number, int generation) {
-  private static final Pattern PATTERN = Pattern.compile("(\\d+)-(\\d+)\\.journal");
+  private static final Pattern PATTERN =
+      Pattern.compile("(\\d{1,11})-(\\d{1,9})\\.(journal|index)(\\.tmp)?");
 
-  /**
-   * Returns the latest generation of each journal file, in order, and deletes what a crash left.
-   */
-  static List<JournalFileName> recoverNames(Path directory) throws IOException {
-    List<Path> paths;
-    try (Stream<Path> listing = Files.list(directory)) {
-      paths = listing.toList();
-    }
-    SortedMap<Long, Integer> generations = new TreeMap<>();
-    for (Path path : paths) {
-      Matcher matcher = PATTERN.matcher(path.getFileName().toString());
-      if (matcher.matches()) {
-        generations.merge(
-            Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)), Math::max);
-      }
-    }
-    List<JournalFileName> names =
-        generations.entrySet().stream()
-            .map(entry -> new JournalFileName(entry.getKey(), entry.getValue()))
-            .toList();
-    Set<Path> obsolete = new HashSet<>(paths);
-    for (JournalFileName name : names) {
-      obsolete.remove(name.resolveJournal(directory));
-      obsolete.remove(name.resolveIndex(directory));
-    }
-    for (Path path : obsolete) {
-      Files.delete(path);
-    }
-    DurableFiles.syncPath(directory);
-    return names;
+  /** Returns the name of a journal file, an index file, or a temporary file of either. */
+  static Optional<JournalFileName> parsePath(Path path) {
+    Matcher matcher = PATTERN.matcher(path.getFileName().toString());
+    return matcher.matches()
+        ? Optional.of(
+            new JournalFileName(
+                Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2))))
+        : Optional.empty();
   }
 
   Path resolveJournal(Path directory) {

@@ -1,158 +1,157 @@
 package dev.baton.bookkeeper.storage;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.baton.bookkeeper.client.StoredEntry;
-import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
+import dev.baton.common.UnavailableException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.EOFException;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Loads, reads, indexes, compacts and deletes the journal's files. Reads are thread-safe; one
- * thread at a time does the rest.
- */
+/** Indexes, rewrites and deletes the journal's complete files. One thread at a time uses it. */
 final class JournalFiles {
   private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
-  private static final int MAX_CACHED_LOCATION_COUNT = 2 << 20;
-  private static final int LOCATIONS_PER_RUN_OBJECT = 12;
+  private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
   private final Path directory;
   private final EntryIndex index;
-  private final Cache<JournalFileName, List<IndexFile.Run>> indexFiles =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_CACHED_LOCATION_COUNT)
-          .<JournalFileName, List<IndexFile.Run>>weigher((_, runs) ->
-              runs.stream().mapToInt(run -> LOCATIONS_PER_RUN_OBJECT + run.entryCount()).sum())
-          .build();
+  private final JournalReader reader;
+  private final JournalInventory inventory;
 
-  JournalFiles(Path directory, EntryIndex index) {
+  /** Files that have left the index, but not the disk. */
+  private final List<JournalFile> obsoleteFiles = new ArrayList<>();
+
+  JournalFiles(Path directory, EntryIndex index, JournalReader reader, JournalInventory inventory) {
     this.directory = directory;
     this.index = index;
+    this.reader = reader;
+    this.inventory = inventory;
   }
 
-  /** Fills the index from the disk, and returns the first unused file number. */
-  long loadFiles() throws IOException {
-    List<JournalFileName> names = JournalFileName.recoverNames(directory);
-    for (JournalFileName name : names) {
-      try {
-        index.addIndexedFile(name, IndexFile.readRuns(name.resolveIndex(directory)));
-      } catch (NoSuchFileException _) {
-        scanFile(name);
-      } catch (CorruptDataException e) {
-        LOG.warn("Rebuilding an index: {}", e.getMessage());
-        scanFile(name);
-      }
-    }
-    return names.isEmpty() ? 0 : names.getLast().number() + 1;
-  }
-
-  /** Returns the locations of a run whose file has an index file. */
-  ByteBuffer readLocations(EntryRun run) throws IOException {
-    List<IndexFile.Run> runs = indexFiles.getIfPresent(run.file.name);
-    if (runs == null) {
-      runs = IndexFile.readRuns(run.file.name.resolveIndex(directory));
-      indexFiles.put(run.file.name, runs);
-    }
-    return runs.get(run.ordinal).locations();
-  }
-
-  void readEntry(JournalFileName name, EntryRun.Location location, ByteBuf target)
-      throws IOException {
-    try (FileChannel file = FileChannel.open(name.resolveJournal(directory))) {
-      int readBytes = 0;
-      while (readBytes < location.length()) {
-        int byteCount =
-            target.writeBytes(
-                file, (long) location.position() + readBytes, location.length() - readBytes);
-        if (byteCount < 0) {
-          throw new EOFException(name.resolveJournal(directory) + " ends before " + location);
-        }
-        readBytes += byteCount;
-      }
-    }
-  }
-
-  /**
-   * Deletes, indexes and compacts the files below {@code fileNumber}. Deleting needs no free space.
-   */
-  void maintainFiles(long fileNumber, long nowMs) throws IOException {
-    for (JournalFile file : index.listFiles(fileNumber, JournalFile::isDead)) {
-      deleteFile(file);
-    }
+  /** Maintains the files below {@code fileNumber}. A failed rewrite does not stop the others. */
+  void maintainFiles(long fileNumber, long nowMs, EntrySource source) throws IOException {
+    List<JournalFile> deadFiles = index.listFiles(fileNumber, JournalFile::isDead);
+    deadFiles.forEach(index::removeFile);
+    obsoleteFiles.addAll(deadFiles);
+    deleteObsoleteFiles(fileNumber);
     writeIndexFiles(fileNumber);
-    for (JournalFile file : index.listFiles(fileNumber, file -> file.isCompactionDue(nowMs))) {
-      compactFile(file);
+    for (JournalFile file : index.listFiles(fileNumber, file -> file.isRewriteDue(nowMs))) {
+      try {
+        rewriteFile(file, source);
+        obsoleteFiles.add(file);
+        deleteObsoleteFiles(fileNumber);
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (IOException | UnavailableException e) {
+        LOG.warn("Cannot rewrite {}: {}", file.name.resolveJournal(directory), e.getMessage());
+        file.postponeRewrite(nowMs, String.valueOf(e.getMessage()));
+      }
     }
+  }
+
+  void writeManifest(long fileNumber) throws IOException {
+    inventory.writeManifest(index.countEntriesByFile(fileNumber), fileNumber);
   }
 
   void writeIndexFiles(long fileNumber) throws IOException {
-    for (JournalFile file : index.listFiles(fileNumber, file -> !file.hasIndexFile)) {
-      List<IndexFile.Run> runs = index.exportRuns(file);
-      IndexFile.writeRuns(file.name.resolveIndex(directory), runs);
-      indexFiles.put(file.name, runs);
+    for (JournalFile file :
+        index.listFiles(fileNumber, file -> !file.hasIndexFile && !file.hasUnknownEntries)) {
+      writeIndexFile(file.name, index.exportRuns(file));
       index.markIndexed(file);
     }
   }
 
-  private void scanFile(JournalFileName name) throws IOException {
-    // An add of an entry that is found here is acknowledged without another write.
-    DurableFiles.syncPath(name.resolveJournal(directory));
-    index.addFile(name);
-    JournalFormat.scanFile(
-        name.resolveJournal(directory),
-        (entry, position) ->
-            index.addEntry(
-                name,
-                StoredEntry.getLedgerId(entry),
-                StoredEntry.getOffset(entry),
-                new EntryRun.Location(position, entry.readableBytes())));
+  private void writeIndexFile(JournalFileName name, List<IndexFile.Run> runs) throws IOException {
+    IndexFile.writeRuns(name.resolveIndex(directory), runs);
+    reader.cacheIndexFile(name, runs);
   }
 
-  private void compactFile(JournalFile file) throws IOException {
-    ByteBuf content = Unpooled.buffer().writeBytes(JournalFormat.createHeader());
-    List<IndexFile.Run> copies = new ArrayList<>();
-    for (EntryRun run : index.listLiveRuns(file)) {
-      copies.add(copyRun(run, content));
-    }
+  /** Copies the live entries to the next generation, which both compacts and repairs the file. */
+  private void rewriteFile(JournalFile file, EntrySource source) throws IOException {
     JournalFileName successor = new JournalFileName(file.name.number(), file.name.generation() + 1);
-    IndexFile.writeRuns(successor.resolveIndex(directory), copies);
-    DurableFiles.replaceFile(successor.resolveJournal(directory), ByteBufUtil.getBytes(content));
-    index.addIndexedFile(successor, copies);
-    deleteFile(file);
-  }
-
-  private IndexFile.Run copyRun(EntryRun run, ByteBuf content) throws IOException {
-    ByteBuffer locations = readLocations(run);
-    ByteBuffer copiedLocations = ByteBuffer.allocate(locations.limit());
-    for (int entryIndex = 0; copiedLocations.hasRemaining(); entryIndex++) {
-      EntryRun.Location location = EntryRun.Location.readFrom(locations, entryIndex);
-      int frameEnd = content.writerIndex() + JournalFormat.measureFrame(location.length());
-      content.writeInt(location.length());
-      copiedLocations.putInt(content.writerIndex()).putInt(location.length());
-      readEntry(run.file.name, location, content);
-      content.writeZero(frameEnd - content.writerIndex());
+    Path path = successor.resolveJournal(directory);
+    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    try {
+      List<IndexFile.Run> runs = copyLiveEntries(file, source, temporary);
+      DurableFiles.syncPath(temporary);
+      writeIndexFile(successor, runs);
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+      // The successor must not be written twice, so it is in use even if the next fsync fails.
+      index.replaceFile(file, successor, runs);
+      DurableFiles.syncPath(directory);
+    } finally {
+      Files.deleteIfExists(temporary);
     }
-    return new IndexFile.Run(run.ledgerId, run.firstOffset, copiedLocations.flip());
+    if (file.damage != null) {
+      LOG.info("Replaced the damaged file {} with {}", file.name.resolveJournal(directory), path);
+    }
   }
 
-  private void deleteFile(JournalFile file) throws IOException {
-    Files.deleteIfExists(file.name.resolveJournal(directory));
-    Files.deleteIfExists(file.name.resolveIndex(directory));
-    indexFiles.invalidate(file.name);
-    index.removeFile(file);
+  private List<IndexFile.Run> copyLiveEntries(JournalFile file, EntrySource source, Path target)
+      throws IOException {
+    EntryIndex copies = new EntryIndex();
+    ByteBuf entry = Unpooled.buffer();
+    try (DataOutputStream output =
+        new DataOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(target), WRITE_BUFFER_BYTES))) {
+      output.write(JournalFormat.createHeader());
+      for (EntryIndex.Lookup lookup : index.listLiveRuns(file)) {
+        for (long offset = lookup.run().firstOffset; offset < lookup.endOffset(); offset++) {
+          if (readOrFetchEntry(lookup, offset, source, entry)) {
+            int length = entry.readableBytes();
+            int frameEnd = output.size() + JournalFormat.measureFrame(length);
+            output.writeInt(length);
+            copies.addEntry(
+                file.name,
+                lookup.run().ledgerId,
+                offset,
+                new EntryRun.Location(output.size(), length));
+            entry.readBytes(output, length);
+            output.write(new byte[frameEnd - output.size()]);
+          }
+        }
+      }
+    }
+    return copies.exportRuns(copies.addFile(file.name));
+  }
+
+  /** Returns false if the entry is damaged and not needed. */
+  private boolean readOrFetchEntry(
+      EntryIndex.Lookup lookup, long offset, EntrySource source, ByteBuf target)
+      throws IOException {
+    EntryRun.Location location = reader.locateEntry(lookup, offset);
+    try {
+      reader.readEntry(lookup.run(), offset, location, target);
+      return true;
+    } catch (ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException _) {
+      Optional<StoredEntry> copy = source.fetchEntry(lookup.run().ledgerId, offset);
+      copy.ifPresent(
+          entry -> target.clear().writeBytes(entry.header()).writeBytes(entry.payload()));
+      return copy.isPresent();
+    }
+  }
+
+  /** The manifest goes first, because a listed file that is missing proves a loss. */
+  private void deleteObsoleteFiles(long fileNumber) throws IOException {
+    writeManifest(fileNumber);
+    for (JournalFile file : obsoleteFiles) {
+      // An index without its journal file is evidence of a loss.
+      Files.deleteIfExists(file.name.resolveIndex(directory));
+      Files.deleteIfExists(file.name.resolveJournal(directory));
+      reader.evictIndexFile(file.name);
+    }
+    obsoleteFiles.clear();
   }
 }

@@ -12,12 +12,15 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes whole blocks of the journal to its files. It bypasses the page cache, which would cost
  * several times the CPU of the write itself. Confined to the journal's thread.
  */
 final class JournalOutput implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalOutput.class);
   private static final int MAX_WRITE_BYTES = 4 << 20;
 
   private final Path directory;
@@ -26,6 +29,7 @@ final class JournalOutput implements Closeable {
           ByteBuffer.allocateDirect(MAX_WRITE_BYTES + JournalFormat.BLOCK_BYTES)
               .alignedSlice(JournalFormat.BLOCK_BYTES));
   private @Nullable FileChannel file;
+  private boolean hasReportedBufferedWrites;
 
   JournalOutput(Path directory) {
     this.directory = directory;
@@ -51,7 +55,7 @@ final class JournalOutput implements Closeable {
       }
       position += byteCount;
       if (position == end || position == fileEnd) {
-        file.force(false);
+        syncFile(file, Math.max(0, start - (fileEnd - JournalFormat.FILE_BYTES)));
       }
       if (position == fileEnd) {
         close();
@@ -64,6 +68,19 @@ final class JournalOutput implements Closeable {
     if (file != null) {
       file.close();
       file = null;
+    }
+  }
+
+  /**
+   * After a failed fsync, Linux may keep the unwritten pages readable and let the next fsync
+   * succeed. The truncation to {@code syncedBytes} keeps a restart from taking them as durable.
+   */
+  private static void syncFile(FileChannel file, long syncedBytes) throws IOException {
+    try {
+      file.force(false);
+    } catch (IOException e) {
+      file.truncate(syncedBytes);
+      throw e;
     }
   }
 
@@ -82,6 +99,13 @@ final class JournalOutput implements Closeable {
       }
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       // Some file systems have no direct I/O. The fsync makes buffered writes as durable.
+    }
+    if (!hasReportedBufferedWrites) {
+      hasReportedBufferedWrites = true;
+      LOG.warn(
+          "{} has no direct I/O in blocks of {} bytes; buffered writes are as durable, but use more CPU",
+          directory,
+          JournalFormat.BLOCK_BYTES);
     }
     return FileChannel.open(path, StandardOpenOption.WRITE);
   }

@@ -1,13 +1,17 @@
 package dev.baton.bookkeeper.server;
 
 import static dev.baton.common.Futures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.common.Conditions;
+import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.Table;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +45,21 @@ abstract class BookieFaultFixture {
 
   final List<SegmentRecord> appendRecords(int count) {
     return TestSegments.appendRecords(appender, count, 1_000);
+  }
+
+  final void assertFenceKeepsFailing() throws InterruptedException {
+    for (int waitedMs = 0;
+        waitedMs < BookieConnections.APPEND_TIMEOUT_MS + 2_500;
+        waitedMs += 500) {
+      assertThatThrownBy(() -> awaitResult(otherStore.fenceSegment(id)))
+          .isInstanceOf(UnavailableException.class);
+      Thread.sleep(500);
+    }
+  }
+
+  final void deleteEntry(Table<?> table, String key) {
+    long version = bookies.metadata.readEntry(table, key).join().orElseThrow().version();
+    bookies.metadata.commit(List.of(table.delete(key, version))).join();
   }
 
   final long fenceWithRetries() {

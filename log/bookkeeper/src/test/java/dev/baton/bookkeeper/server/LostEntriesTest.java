@@ -8,7 +8,6 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
-import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
@@ -161,16 +160,6 @@ class LostEntriesTest extends BookieFaultFixture {
     appended.addAll(appendRecords(10));
     bookies.stopBookie(1);
     return appended;
-  }
-
-  private void assertFenceKeepsFailing() throws InterruptedException {
-    for (int waitedMs = 0;
-        waitedMs < BookieConnections.APPEND_TIMEOUT_MS + 2_500;
-        waitedMs += 500) {
-      assertThatThrownBy(() -> awaitResult(otherStore.fenceSegment(id)))
-          .isInstanceOf(UnavailableException.class);
-      Thread.sleep(500);
-    }
   }
 
   /** Bookie 0 has the records, bookie 1 has lost them, and bookie 2 never had them. */

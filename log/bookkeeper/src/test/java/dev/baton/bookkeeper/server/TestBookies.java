@@ -7,6 +7,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import dev.baton.engine.LogServerSettings;
@@ -20,6 +21,7 @@ import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -61,19 +63,27 @@ final class TestBookies implements AutoCloseable {
   }
 
   TestBookies(Path directory, int count, ClusterCredentials credentials) {
+    this(directory, count, credentials, FeatureGate.SUPPORTED_LEVEL);
+  }
+
+  TestBookies(Path directory, int count, ClusterCredentials credentials, int featureLevel) {
     this.directory = directory;
     this.credentials = credentials;
-    metadata
-        .updateEntry(
-            Tables.SETTINGS,
-            Tables.SINGLETON_KEY,
-            _ -> new ClusterSettings("cluster-id", 1, 0, LOG_CLUSTER.name()))
-        .join();
+    setFeatureLevel(featureLevel);
     for (int index = 0; index < count; index++) {
       Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
       servers.add(new Server("blue-" + index, "zone-" + index % 3, endpoint, endpoint));
     }
     IntStream.range(0, count).parallel().forEach(this::startBookie);
+  }
+
+  void setFeatureLevel(int level) {
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            _ -> new ClusterSettings("cluster-id", 1, 0, LOG_CLUSTER.name(), level))
+        .join();
   }
 
   SegmentStore openStore() {
@@ -95,21 +105,35 @@ final class TestBookies implements AutoCloseable {
   }
 
   void startBookie(int index) {
+    startBookie(index, LOG_CLUSTER.name(), getDisk(index));
+  }
+
+  /** Starts {@code name} on a new port and an empty disk, and returns the previous process. */
+  Service replaceBookie(int index, String name) {
+    Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
+    servers.set(index, new Server(name, servers.get(index).zone(), endpoint, endpoint));
+    Service previous = running.remove(index);
+    startBookie(index, LOG_CLUSTER.name(), directory.resolve("replacement"));
+    return previous;
+  }
+
+  void startBookie(int index, String logCluster, Path disk) {
     Server server = servers.get(index);
     health.put(index, new NodeHealth());
     NodeContext node =
         new NodeContext(
             new NodeInfo(
                 server.name(), Role.LOG, server.zone(), server.endpoint(), "", LOG_CLUSTER.name()),
-            getDisk(index),
+            disk,
             createAccess(server.zone(), credentials),
             null,
             null,
             health.get(index));
+    metadata.updateEntry(Tables.NODES, server.name(), _ -> node.self()).join();
     running.put(
         index,
         BookieSupervisor.start(
-            new LogServerSettings(LOG_CLUSTER.name(), "127.0.0.1", servers),
+            new LogServerSettings(logCluster, "127.0.0.1", List.copyOf(servers)),
             node,
             new DiskSpace(() -> fullDisks.contains(index) ? 0 : 1L << 40, 1L << 30),
             EntryStore.MIN_BUFFER_BYTES));
@@ -158,6 +182,20 @@ final class TestBookies implements AutoCloseable {
 
   List<String> listProblems(int index) {
     return health.get(index).getStatus().problems();
+  }
+
+  NodeHealth getHealth(int index) {
+    return health.get(index);
+  }
+
+  void waitForCondition(int index, NodeCondition.Kind kind, String text) {
+    waitUntil(
+        "bookie %d reports %s with \"%s\"".formatted(index, kind, text),
+        TIMEOUT,
+        () ->
+            health.get(index).listConditions().stream()
+                .anyMatch(
+                    condition -> condition.kind() == kind && condition.message().contains(text)));
   }
 
   void waitUntilReady(int index) {

@@ -3,20 +3,29 @@ package dev.baton.bookkeeper.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.bookkeeper.client.StoredEntry;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.StoredFormat;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.UnsupportedVersionException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +33,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(180)
 class EntryStoreTest {
@@ -31,12 +43,27 @@ class EntryStoreTest {
   private static final long IDLE_LEDGER_ID = 2_000;
   private static final int LARGE_BYTES = 1_000_003;
 
+  private static final EntrySource NO_PEERS =
+      (_, _) -> {
+        throw new UnavailableException("no peer runs");
+      };
+
+  private final List<EntryLoss> losses = new ArrayList<>();
+  private int featureLevel = FeatureGate.SUPPORTED_LEVEL;
   @TempDir Path directory;
   private EntryStore store;
 
   @BeforeEach
-  void openStore() throws IOException {
-    store = new EntryStore(getJournalDirectory(), EntryStore.MIN_BUFFER_BYTES);
+  void createStore() throws IOException {
+    openStore();
+    // An empty directory has no inventory.
+    losses.clear();
+  }
+
+  private void openStore() throws IOException {
+    store =
+        new EntryStore(
+            getJournalDirectory(), EntryStore.MIN_BUFFER_BYTES, () -> featureLevel, losses::add);
   }
 
   @AfterEach
@@ -86,7 +113,7 @@ class EntryStoreTest {
     assertThatThrownBy(addEntry(LEDGER_ID, 0, 10)::join).hasCauseInstanceOf(IOException.class);
     Files.move(away, getJournalDirectory());
 
-    assertThat(store.hasFailed()).isTrue();
+    assertThat(store.findFailure()).isPresent();
     assertThat(addEntry(LEDGER_ID, 0, 10)).isCompletedExceptionally();
     assertThatThrownBy(() -> addEntry(LEDGER_ID, 1, 10)).hasMessageContaining("stopped");
   }
@@ -106,8 +133,8 @@ class EntryStoreTest {
     store.trimLedger(LEDGER_ID, 70);
     Path original = getJournalDirectory().resolve("0-0.journal");
     Path backup = Files.createLink(directory.resolve("backup"), original);
-    store.maintainFiles(0);
-    store.maintainFiles(1_000);
+    store.maintainFiles(0, NO_PEERS);
+    store.maintainFiles(1_000, NO_PEERS);
     assertThat(original).doesNotExist();
     assertThat(Files.size(getJournalDirectory().resolve("0-1.journal"))).isLessThan(10_000);
     store.close();
@@ -119,6 +146,151 @@ class EntryStoreTest {
     for (int offset = 0; offset < 70; offset++) {
       assertStored(IDLE_LEDGER_ID, offset, 50);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FLIP_BIT, 0, 4",
+    "FLIP_BIT, 4, 4",
+    "ZERO_BLOCK, 0, 4",
+    "ZERO_BLOCK, 2, 4",
+    "ZERO_BLOCK, 4, 4",
+    "TRUNCATE, 4, 4",
+    "TRUNCATE, 0, 0",
+    "DELETE, 0, 0",
+    "FAIL_READS, 0, 0"
+  })
+  void provesTheLossOfAnAcknowledgedEntryAfterACrashAndKeepsTheOthers(
+      FileDamage damage, int offset, long expectedCount) throws Exception {
+    addOneEntryPerBlock(5);
+    simulateCrash();
+    damage.applyTo(getJournalFile(), offset * JournalFormat.BLOCK_BYTES + 60);
+    openStore();
+
+    assertThat(losses).singleElement().matches(EntryLoss::isProven);
+    assertThat(
+            LongStream.range(0, 5).filter(stored -> store.containsEntry(LEDGER_ID, stored)).count())
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  void unacknowledgedWriteThatACrashCutOffIsNoLoss() throws Exception {
+    addOneEntryPerBlock(2);
+    byte[] tail = Files.readAllBytes(directory.resolve("journal-tail"));
+    addEntry(LEDGER_ID, 2, 10_000).join();
+    simulateCrash();
+    Files.write(directory.resolve("journal-tail"), tail);
+    FileDamage.TRUNCATE.applyTo(getJournalFile(), 3 * JournalFormat.BLOCK_BYTES);
+    openStore();
+
+    assertThat(losses).isEmpty();
+    assertThat(store.getLastOffset(LEDGER_ID)).isEqualTo(1);
+  }
+
+  @Test
+  void featureLevelOneSuspectsAnInvalidEntryAndWritesNoInventory() throws Exception {
+    store.close();
+    Files.delete(directory.resolve("journal-manifest"));
+    Files.delete(directory.resolve("journal-tail"));
+    featureLevel = FeatureGate.INITIAL_LEVEL;
+    openStore();
+    addOneEntryPerBlock(3);
+    simulateCrash();
+    FileDamage.FLIP_BIT.applyTo(getJournalFile(), 2 * JournalFormat.BLOCK_BYTES + 60);
+    openStore();
+    assertThat(losses).singleElement().matches(loss -> !loss.isProven());
+    assertThat(directory.toFile().list()).containsExactly("journal");
+
+    losses.clear();
+    featureLevel = FeatureGate.SUPPORTED_LEVEL;
+    store.releaseDamagedFiles();
+    store.maintainFiles(0, NO_PEERS);
+    store.close();
+    openStore();
+    assertThat(losses).isEmpty();
+    assertStored(LEDGER_ID, 1, 100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void scrubFindsDamageAndTheFileStaysUntilAPeerSuppliesTheEntries(FileDamage damage)
+      throws Exception {
+    addOneEntryPerBlock(5);
+    store.close();
+    openStore();
+    store.scrubFiles(0);
+    damage.applyTo(getJournalFile(), 2 * JournalFormat.BLOCK_BYTES + 60);
+    store.scrubFiles(600_000);
+    store.maintainFiles(0, NO_PEERS);
+    assertThat(store.listDamage())
+        .singleElement()
+        .asString()
+        .contains("0-0.journal", "no peer runs");
+    assertThatThrownBy(() -> store.readEntry(LEDGER_ID, 2)).isInstanceOf(IOException.class);
+
+    store.maintainFiles(
+        1_000,
+        (ledgerId, offset) -> Optional.of(StoredEntry.copyOf(createEntry(ledgerId, offset, 100))));
+    assertThat(store.listDamage()).isEmpty();
+    store.close();
+    openStore();
+    assertThat(losses).isEmpty();
+    for (int offset = 0; offset < 5; offset++) {
+      assertStored(LEDGER_ID, offset, 100);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0-0.index", "1-0.journal"})
+  void damagedIndexOrOpenFileAsksForAReload(String name) throws Exception {
+    addOneEntryPerBlock(5);
+    store.close();
+    openStore();
+    addOneEntryPerBlock(6);
+    FileDamage.FLIP_BIT.applyTo(getJournalDirectory().resolve(name), 30);
+    store.scrubFiles(0);
+    assertThat(store.findFailure().orElseThrow()).contains(name);
+  }
+
+  @Test
+  void fileThatIsReadableAgainHidesNoEntryBehindItsCopies() throws Exception {
+    addOneEntryPerBlock(5);
+    simulateCrash();
+    byte[] intact = Files.readAllBytes(getJournalFile());
+    FileDamage.ZERO_BLOCK.applyTo(getJournalFile(), JournalFormat.BLOCK_BYTES);
+    openStore();
+    addEntry(LEDGER_ID, 1, 100).join();
+    store.close();
+    Files.write(getJournalFile(), intact);
+    openStore();
+    for (int offset = 0; offset < 5; offset++) {
+      assertStored(LEDGER_ID, offset, 100);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "journal/0-0.journal, BJNL",
+    "journal/0-0.index, BJIX",
+    "journal-manifest, BJMF",
+    "journal-tail, BJTL"
+  })
+  void refusesAndKeepsAFileOfANewerRelease(String name, String magic) throws Exception {
+    addOneEntryPerBlock(1);
+    simulateCrash();
+    byte[] content = new StoredFormat(magic, 2).wrapPayload(new byte[0]);
+    Files.write(directory.resolve(name), content);
+    assertThatThrownBy(this::openStore).isInstanceOf(UnsupportedVersionException.class);
+    assertThat(directory.resolve(name)).hasBinaryContent(content);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void keepsUnknownFiles() throws Exception {
+    store.close();
+    Path backup = Files.createFile(getJournalDirectory().resolve("0-0.journal.bak"));
+    openStore();
+    assertThat(backup).exists();
   }
 
   /** Covers the ring's wrap, file changes, gaps that fill later, compaction and damaged indexes. */
@@ -144,7 +316,7 @@ class EntryStoreTest {
         store.trimLedger(ledgerId, 10L * round);
         sizes.get(ledgerId).headMap(10L * round).clear();
       }
-      store.maintainFiles(round * 60_000L);
+      store.maintainFiles(round * 60_000L, NO_PEERS);
       if (random.nextInt(8) == 0) {
         restartWithDamagedIndexes(random);
       }
@@ -160,12 +332,30 @@ class EntryStoreTest {
 
   private void restartWithDamagedIndexes(Random random) throws IOException {
     store.close();
-    for (JournalFileName name : JournalFileName.recoverNames(getJournalDirectory())) {
+    for (File file :
+        getJournalDirectory().toFile().listFiles((_, name) -> name.endsWith(".index"))) {
       if (random.nextBoolean()) {
-        Files.write(name.resolveIndex(getJournalDirectory()), new byte[3]);
+        Files.write(file.toPath(), new byte[3]);
       }
     }
     openStore();
+    assertThat(losses).isEmpty();
+  }
+
+  private void addOneEntryPerBlock(int entryCount) throws Exception {
+    for (int offset = 0; offset < entryCount; offset++) {
+      addEntry(LEDGER_ID, offset, 100).join();
+    }
+  }
+
+  /** Leaves the files as they were before the close. */
+  private void simulateCrash() throws IOException {
+    store.close();
+    Files.delete(getJournalDirectory().resolve("0-0.index"));
+  }
+
+  private Path getJournalFile() {
+    return getJournalDirectory().resolve("0-0.journal");
   }
 
   private Path getJournalDirectory() {

@@ -1,0 +1,164 @@
+package dev.baton.bookkeeper.storage;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.DurableFiles;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.StoredFormat;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records, outside the journal, which files exist and how many entries of each were fsynced. The
+ * manifest lists the complete files, and the tail file the later ones. The journal's thread calls
+ * {@link #recordSynced}; one thread at a time calls the other methods.
+ */
+final class JournalInventory implements Closeable {
+  /** The fsynced entries of each file. No file has had a number of {@code endNumber} or more. */
+  record Contents(Map<JournalFileName, Integer> entryCounts, long endNumber) {}
+
+  private static final StoredFormat MANIFEST_FORMAT = new StoredFormat("BJMF", 1);
+  private static final StoredFormat TAIL_FORMAT = new StoredFormat("BJTL", 1);
+
+  /** Keeps the tail file within one sector, so that a power loss does not tear it. */
+  private static final int MAX_TAIL_FILE_COUNT = 120;
+
+  private final Path manifestFile;
+  private final Path tailFile;
+  private final FeatureGate features;
+  private byte[] manifest = new byte[0];
+  private volatile boolean isTailDirty;
+
+  // Guarded by this. The keys are consecutive file numbers from firstTailNumber.
+  private final NavigableMap<Long, Integer> tailCounts = new TreeMap<>();
+  private long firstTailNumber;
+  private @Nullable FileChannel tailChannel;
+
+  JournalInventory(Path journalDirectory, FeatureGate features) {
+    manifestFile = journalDirectory.resolveSibling("journal-manifest");
+    tailFile = journalDirectory.resolveSibling("journal-tail");
+    this.features = features;
+  }
+
+  /** Returns what the intact files record, and reports to {@code listener} if that is not all. */
+  Contents readContents(EntryLoss.Listener listener) throws IOException {
+    Map<JournalFileName, Integer> entryCounts = new HashMap<>();
+    if (!features.isEnabled(Feature.JOURNAL_INVENTORY)) {
+      return new Contents(entryCounts, 0);
+    }
+    ByteBuffer listed = readPayload(manifestFile, MANIFEST_FORMAT, listener).orElse(null);
+    ByteBuffer tail = readPayload(tailFile, TAIL_FORMAT, listener).orElse(null);
+    if (listed == null) {
+      return new Contents(entryCounts, 0);
+    }
+    long endNumber = listed.getLong();
+    while (listed.hasRemaining()) {
+      entryCounts.put(new JournalFileName(listed.getLong(), listed.getInt()), listed.getInt());
+    }
+    if (tail != null) {
+      long number = tail.getLong();
+      if (number > endNumber) {
+        listener.recordLoss(new EntryLoss(manifestFile + " is older than " + tailFile, false));
+      }
+      for (; tail.hasRemaining(); number++) {
+        int entryCount = tail.getInt();
+        if (entryCount > 0 && number >= endNumber) {
+          entryCounts.put(new JournalFileName(number, 0), entryCount);
+          endNumber = number + 1;
+        }
+      }
+    }
+    return new Contents(entryCounts, endNumber);
+  }
+
+  /**
+   * Records entry counts by file number, after the journal's fsync and before the acknowledgments.
+   * The record survives the process at once, and a power loss after {@link #syncTail}.
+   */
+  synchronized void recordSynced(Map<Long, Integer> entryCounts) throws IOException {
+    tailCounts.putAll(entryCounts);
+    if (tailCounts.size() > MAX_TAIL_FILE_COUNT) {
+      advanceTail(tailCounts.lastKey() + 1 - MAX_TAIL_FILE_COUNT);
+    }
+    if (tailChannel != null) {
+      ByteBuffer content = ByteBuffer.wrap(encodeTail());
+      while (content.hasRemaining()) {
+        tailChannel.write(content, content.position());
+      }
+      isTailDirty = true;
+    }
+  }
+
+  void syncTail() throws IOException {
+    if (isTailDirty) {
+      isTailDirty = false;
+      DurableFiles.syncPath(tailFile);
+    }
+  }
+
+  /** Records that the files below {@code endNumber} are those of {@code entryCounts}. */
+  void writeManifest(Map<JournalFileName, Integer> entryCounts, long endNumber) throws IOException {
+    if (!features.isEnabled(Feature.JOURNAL_INVENTORY)) {
+      return;
+    }
+    byte[] payload = new byte[Long.BYTES + entryCounts.size() * (Long.BYTES + 2 * Integer.BYTES)];
+    ByteBuffer buffer = ByteBuffer.wrap(payload).putLong(endNumber);
+    entryCounts.forEach(
+        (name, count) -> buffer.putLong(name.number()).putInt(name.generation()).putInt(count));
+    if (!Arrays.equals(payload, manifest)) {
+      DurableFiles.replaceFile(manifestFile, MANIFEST_FORMAT.wrapPayload(payload));
+      advanceTail(endNumber);
+      openTail();
+      manifest = payload;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (tailChannel != null) {
+      tailChannel.close();
+    }
+  }
+
+  private synchronized void advanceTail(long number) {
+    firstTailNumber = Math.max(firstTailNumber, number);
+    tailCounts.headMap(number).clear();
+  }
+
+  private synchronized void openTail() throws IOException {
+    if (tailChannel == null) {
+      DurableFiles.replaceFile(tailFile, encodeTail());
+      tailChannel = FileChannel.open(tailFile, StandardOpenOption.WRITE);
+    }
+  }
+
+  private byte[] encodeTail() {
+    byte[] payload = new byte[Long.BYTES + MAX_TAIL_FILE_COUNT * Integer.BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(payload).putLong(firstTailNumber);
+    tailCounts.values().forEach(buffer::putInt);
+    return TAIL_FORMAT.wrapPayload(payload);
+  }
+
+  private static Optional<ByteBuffer> readPayload(
+      Path file, StoredFormat format, EntryLoss.Listener listener) throws IOException {
+    try {
+      return Optional.of(
+          ByteBuffer.wrap(format.unwrapPayload(Files.readAllBytes(file), file.toString())));
+    } catch (IOException | CorruptDataException _) {
+      listener.recordLoss(new EntryLoss(file + " is missing or damaged", false));
+      return Optional.empty();
+    }
+  }
+}

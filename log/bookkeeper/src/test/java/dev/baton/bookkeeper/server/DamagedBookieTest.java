@@ -1,0 +1,163 @@
+package dev.baton.bookkeeper.server;
+
+import static dev.baton.common.Futures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.storage.FileDamage;
+import dev.baton.log.segment.SegmentRecord;
+import dev.baton.log.segment.TestSegments;
+import dev.baton.node.NodeCondition.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One bookie with one damaged file. */
+class DamagedBookieTest extends BookieFaultFixture {
+  private static final String JOURNAL = "bookie/journal/0-0.journal";
+  private static final String INDEX = "bookie/journal/0-0.index";
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLIP_BIT", "TRUNCATE"})
+  void damageToTheLastAcknowledgedEntryCannotShortenASegment(FileDamage damage) throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(20);
+    bookies.stopBookie(0);
+    bookies.stopBookie(1);
+    // A crash leaves no index.
+    Files.delete(bookies.getDisk(1).resolve(INDEX));
+    damageRecord(1, appended.getLast(), damage);
+    bookies.startBookie(2);
+    bookies.startBookie(1);
+    bookies.waitForCondition(1, Kind.DAMAGE, JOURNAL);
+    // A second start must not make the disk look intact.
+    bookies.stopBookie(1);
+    bookies.startBookie(1);
+    assertFenceKeepsFailing();
+
+    bookies.startBookie(0);
+    assertThat(fenceWithRetries()).isEqualTo(20);
+    assertServesAlone(1, appended);
+  }
+
+  @Test
+  void indexedEntryThatIsCorruptIsNotDenied() throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(20);
+    bookies.stopBookie(0);
+    bookies.stopBookie(1);
+    damageRecord(1, appended.getLast(), FileDamage.FLIP_BIT);
+    bookies.startBookie(2);
+    bookies.startBookie(1);
+    assertThatThrownBy(
+            bookies.openConnections().readLastEntry("blue-1", LedgerRecord.toLedgerId(id))::join)
+        .hasMessageContaining("blue-1 has a damaged copy");
+    assertFenceKeepsFailing();
+
+    bookies.startBookie(0);
+    assertThat(fenceWithRetries()).isEqualTo(20);
+  }
+
+  @Test
+  void corruptLastEntryBlocksNeitherATakeoverNorTheHealthyBookies() throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(20);
+    bookies.stopBookie(0);
+    bookies.stopBookie(1);
+    damageRecord(0, appended.getLast(), FileDamage.FLIP_BIT);
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertThat(fenceWithRetries()).isEqualTo(20);
+    IntStream.range(0, 3).forEach(bookies::waitUntilReady);
+    assertServesAlone(0, appended);
+  }
+
+  @Test
+  void corruptUnconfirmedEntryIsDroppedOnceTheSegmentEndsBelowIt() throws Exception {
+    bookies.stopBookie(1);
+    bookies.stopBookie(2);
+    TestSegments.assertAppendFails(appender);
+    bookies.stopBookie(0);
+    FileDamage.FLIP_BIT.applyTo(bookies.getDisk(0).resolve(JOURNAL), 55);
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertThat(fenceWithRetries()).isZero();
+    IntStream.range(0, 3).forEach(bookies::waitUntilReady);
+  }
+
+  @Test
+  void repairsEachAuxiliaryFile() throws Exception {
+    List<SegmentRecord> appended = appendRecords(20);
+    awaitResult(appender.closeSegment());
+    List<String> names =
+        List.of(
+            INDEX,
+            "disk-identity",
+            "bookie/disk-counter",
+            "bookie/sentinel",
+            "bookie/sentinel-identity",
+            "bookie/journal-manifest",
+            "bookie/journal-tail",
+            "bookie/deleted-ledgers");
+    for (String name : names) {
+      bookies.waitUntilReady(0);
+      bookies.stopBookie(0);
+      FileDamage.values()[names.indexOf(name) % FileDamage.values().length].applyTo(
+          bookies.getDisk(0).resolve(name), 8);
+      bookies.startBookie(0);
+    }
+    assertServesAlone(0, appended);
+  }
+
+  @Test
+  void emptyBookieIsUnreadyUntilItHasCopiedTheClosedSegments() throws Exception {
+    List<SegmentRecord> appended = appendRecords(100);
+    awaitResult(appender.closeSegment());
+    IntStream.range(0, 3).parallel().forEach(bookies::stopBookie);
+    bookies.wipeDisk(0);
+    bookies.startBookie(0);
+    bookies.waitForCondition(0, Kind.REPAIR, "copying 1 segments");
+    Thread.sleep(2_000);
+    assertThat(bookies.listProblems(0)).isNotEmpty();
+
+    bookies.startBookie(1);
+    bookies.startBookie(2);
+    assertServesAlone(0, appended);
+  }
+
+  @Test
+  void namesTheRecordsOfWhichNoCopyIsLeft() throws Exception {
+    bookies.stopBookie(2);
+    appendRecords(5);
+    awaitResult(appender.closeSegment());
+    for (int index = 0; index < 2; index++) {
+      bookies.stopBookie(index);
+      bookies.wipeDisk(index);
+    }
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+    bookies.waitForCondition(0, Kind.DAMAGE, "no log server has offset 0 of segment " + id);
+    assertThat(bookies.listProblems(0)).isNotEmpty();
+
+    awaitResult(otherStore.deleteSegment(id));
+    bookies.waitUntilReady(0);
+  }
+
+  private void damageRecord(int index, SegmentRecord record, FileDamage damage) throws IOException {
+    Path file = bookies.getDisk(index).resolve(JOURNAL);
+    damage.applyTo(file, Bytes.indexOf(Files.readAllBytes(file), record.bytes()));
+  }
+
+  private void assertServesAlone(int index, List<SegmentRecord> appended) {
+    bookies.waitUntilReady(index);
+    assertThat(bookies.getHealth(index).listConditions()).isEmpty();
+    IntStream.range(0, 3).filter(other -> other != index).parallel().forEach(bookies::stopBookie);
+    TestSegments.assertReadable(bookies.openStore(), id, appended);
+  }
+}

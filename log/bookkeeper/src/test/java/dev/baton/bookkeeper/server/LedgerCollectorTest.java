@@ -1,0 +1,93 @@
+package dev.baton.bookkeeper.server;
+
+import static dev.baton.common.Conditions.waitUntil;
+import static dev.baton.common.Futures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.bookkeeper.metadata.DeletedLedgers;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.common.ClusterCredentials;
+import dev.baton.common.FeatureGate;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeCondition.Kind;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerCollectorTest extends BookieFaultFixture {
+  @Test
+  void quarantinesALedgerWhoseRecordVanishesWithoutATombstone() {
+    bookies.stopBookie(2);
+    appendRecords(5);
+    storeRoute(TestSegments.createId());
+    removeRecord(id);
+    assertQuarantined(id);
+
+    bookies.stopBookie(0);
+    bookies.startBookie(0);
+    assertQuarantined(id);
+  }
+
+  @Test
+  void featureLevelOneDeletesOnlyWhatTheRoutesHaveDropped() {
+    bookies.close();
+    bookies =
+        new TestBookies(
+            directory.resolve("level-1"),
+            3,
+            new ClusterCredentials("secret", null),
+            FeatureGate.INITIAL_LEVEL);
+    bookies.stopBookie(2);
+    otherStore = bookies.openStore();
+    SegmentId droppedId = TestSegments.createId();
+    for (SegmentId segment : List.of(id, droppedId)) {
+      TestSegments.appendRecords(awaitResult(otherStore.createSegment(segment)), 5, 100);
+    }
+    storeRoute(id);
+    awaitResult(otherStore.deleteSegment(droppedId));
+    removeRecord(id);
+
+    assertQuarantined(id);
+    assertThat(isStored(droppedId)).isFalse();
+    assertThat(bookies.metadata.readTable(DeletedLedgers.getTable("blue")).join()).isEmpty();
+    assertThat(bookies.getDisk(0).toFile().list()).containsExactly("bookie");
+
+    // The journal still has the dropped ledger's entries, and no tombstone names it.
+    bookies.setFeatureLevel(FeatureGate.SUPPORTED_LEVEL);
+    waitUntil(
+        "the bookie stores its tombstones",
+        TestBookies.TIMEOUT,
+        () -> Files.exists(bookies.getDisk(0).resolve("bookie/deleted-ledgers")));
+    bookies.stopBookie(0);
+    bookies.startBookie(0);
+    assertQuarantined(id);
+    assertThat(isStored(droppedId)).isFalse();
+  }
+
+  private void storeRoute(SegmentId segment) {
+    Route route = new Route(0, 2, List.of(Segment.ofOpen(segment, "blue", "ingest-1")));
+    bookies.metadata.updateEntry(Tables.ROUTES, "0", _ -> route).join();
+  }
+
+  private void removeRecord(SegmentId segment) {
+    deleteEntry(
+        LedgerRecord.getTable("blue"), LedgerRecord.toKey(LedgerRecord.toLedgerId(segment)));
+  }
+
+  private void assertQuarantined(SegmentId segment) {
+    bookies.waitForCondition(0, Kind.QUARANTINE, "ledger " + LedgerRecord.toLedgerId(segment));
+    assertThat(isStored(segment)).isTrue();
+  }
+
+  private boolean isStored(SegmentId segment) {
+    return bookies
+        .openConnections()
+        .readLastEntry("blue-0", LedgerRecord.toLedgerId(segment))
+        .join()
+        .isPresent();
+  }
+}
