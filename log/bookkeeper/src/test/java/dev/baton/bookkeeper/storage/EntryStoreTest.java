@@ -97,7 +97,7 @@ class EntryStoreTest {
       Arrays.fill(withHole, position, position + 512, (byte) 0);
       for (byte[] torn : List.of(withHole, Arrays.copyOf(intact, position))) {
         Files.write(file, torn);
-        Files.delete(getJournalDirectory().resolve("0-0.index"));
+        Files.deleteIfExists(getJournalDirectory().resolve("0-0.index"));
         openStore();
 
         assertStored(LEDGER_ID, 0, 100);
