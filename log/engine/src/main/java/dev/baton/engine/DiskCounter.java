@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a log server's process to its disk and to the metadata. A count advances on the disk first
@@ -31,17 +32,24 @@ public final class DiskCounter {
    * The content of the file {@code disk-counter}, and of the server's entry in {@link #TABLE}.
    *
    * @param ownerId random; tells this server's disk from that of another server or cluster
+   * @param restored present from a restore of the metadata until the server's next start
    */
-  public record DiskGeneration(String ownerId, long count) {
+  public record DiskGeneration(String ownerId, long count, @Nullable Boolean restored) {
+    public DiskGeneration(String ownerId, long count) {
+      this(ownerId, count, null);
+    }
+
+    /** Returns an entry that permits the server to start on a disk that is newer than it. */
+    public DiskGeneration markRestored() {
+      return new DiskGeneration(ownerId, count, true);
+    }
+
     DiskGeneration plus(long increment) {
       return new DiskGeneration(ownerId, count + increment);
     }
   }
 
-  /**
-   * By node name. A restore of the metadata omits this table, which permits the servers to start on
-   * disks that are newer than the backup.
-   */
+  /** By node name. */
   public static final Table<DiskGeneration> TABLE =
       new Table<>("log-server-disks", DiskGeneration.class, 0);
 
@@ -88,9 +96,9 @@ public final class DiskCounter {
     Optional<DiskGeneration> stored = counterFile.readValue();
     Optional<DiskGeneration> initial =
         Futures.awaitResult(metadata.readEntry(TABLE, identity.node())).map(Versioned::value);
-    isMetadataRestored = initial.isEmpty() && hasIdentityFile;
+    isMetadataRestored = initial.map(entry -> entry.restored() != null).orElse(hasIdentityFile);
     stored.ifPresent(generation -> verifyGeneration(generation, initial));
-    recorded = updateEntry(entry -> entry.or(() -> stored).orElseGet(this::createGeneration));
+    recorded = updateEntry(entry -> resolveEntry(entry, stored));
 
     isStale = stored.map(DiskGeneration::count).orElse(0L) < recorded.count();
     if (isStale) {
@@ -195,9 +203,18 @@ public final class DiskCounter {
     }
   }
 
-  /** After a restore, a disk without a counter has lost it, and so starts behind. */
-  private DiskGeneration createGeneration() {
-    return new DiskGeneration(UUID.randomUUID().toString(), isMetadataRestored ? 1 : 0);
+  /** Returns the entry to start from. After a restore it takes the count of a newer disk. */
+  private DiskGeneration resolveEntry(
+      Optional<DiskGeneration> entry, Optional<DiskGeneration> stored) {
+    // A disk that has an identity but no counter has lost it, and so starts behind.
+    DiskGeneration known =
+        entry
+            .or(() -> stored)
+            .orElseGet(
+                () -> new DiskGeneration(UUID.randomUUID().toString(), hasIdentityFile ? 1 : 0));
+    long adoptedCount =
+        stored.filter(_ -> isMetadataRestored).map(DiskGeneration::count).orElse(0L);
+    return new DiskGeneration(known.ownerId(), Math.max(known.count(), adoptedCount));
   }
 
   private String fenceProcess(long metadataCount) {

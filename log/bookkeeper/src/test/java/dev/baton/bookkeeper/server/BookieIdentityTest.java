@@ -46,7 +46,7 @@ class BookieIdentityTest extends BookieFaultFixture {
   }
 
   @Test
-  void waitsUnderOldMetadataUntilARestoreOmitsItsCounter() {
+  void waitsUnderOldMetadataUntilARestoreMarksItsCounter() {
     DiskGeneration old =
         bookies.metadata.readEntry(DiskCounter.TABLE, "blue-0").join().orElseThrow().value();
     bookies.restartAllBookies();
@@ -61,7 +61,7 @@ class BookieIdentityTest extends BookieFaultFixture {
     waitForProblem(() -> bookies.getHealth(0), "metadata is older than the disk of blue-0");
     assertThat(start).isNotDone();
 
-    deleteEntry(DiskCounter.TABLE, "blue-0");
+    bookies.metadata.updateEntry(DiskCounter.TABLE, "blue-0", _ -> old.markRestored()).join();
     start.join();
     TestSegments.assertReadable(otherStore, id, appended);
   }
