@@ -108,6 +108,7 @@ public final class ClusterApi {
     if (!node.isDown()) {
       throw new ConflictException("node \"" + name + "\" is running; stop it first");
     }
+    LogServerRemoval.checkRemoval(node.info(), snapshot);
     List<Change> changes = new ArrayList<>(List.of(Tables.NODES.delete(name, entry.version())));
     snapshot.placements().values().stream()
         .filter(placement -> placement.value().replicas().contains(name))
