@@ -4,6 +4,7 @@ import static dev.baton.common.Futures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.FileDamage;
@@ -13,6 +14,7 @@ import dev.baton.node.NodeCondition.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,11 +108,11 @@ class DamagedBookieTest extends BookieFaultFixture {
             "bookie/journal-manifest",
             "bookie/journal-tail",
             "bookie/deleted-ledgers");
+    Iterator<FileDamage> damage = Iterators.cycle(FileDamage.values());
     for (String name : names) {
       bookies.waitUntilReady(0);
       bookies.stopBookie(0);
-      FileDamage.values()[names.indexOf(name) % FileDamage.values().length].applyTo(
-          bookies.getDisk(0).resolve(name), 8);
+      damage.next().applyTo(bookies.getDisk(0).resolve(name), 8);
       bookies.startBookie(0);
     }
     assertServesAlone(0, appended);
