@@ -4,18 +4,42 @@ import dev.baton.bench.event.WireFormat;
 import dev.baton.bench.workload.GeneratedRule;
 import dev.baton.bench.workload.Workload;
 import dev.baton.bench.workload.WorkloadModel;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.*;
+import dev.baton.ingest.decode.BatchEncoder;
+import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.Slice;
+import dev.baton.ingest.decode.Submission;
 import dev.baton.jobs.rule.*;
+import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.rule.RuleSpec;
+import dev.baton.jobs.rule.SloSpec;
+import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.*;
+import dev.baton.jobs.state.Commit;
+import dev.baton.jobs.state.JobCodec;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
+import dev.baton.jobs.state.RuleStatus;
 import dev.baton.jobs.worker.DeltaAccumulator;
 import dev.baton.jobs.worker.ResultBudget;
 import dev.baton.log.*;
+import dev.baton.log.Batch;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.LoggedBatch;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.scan.RowSelection;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /** Times the jobs' stages on one thread, without a cluster. Arguments: workload, seed, seconds. */
 public class JobCost {
@@ -31,7 +55,8 @@ public class JobCost {
     state.applyRecord(new JobRecord.Tick(START_MS, 0, List.of()), START_MS);
     state.applyRecord(new JobRecord.RuleChanges(createGroups(model)), START_MS);
     DeltaAccumulator accumulator =
-        new DeltaAccumulator(state.plans(), new RowSelection(), new ResultBudget());
+        new DeltaAccumulator(
+            state.plans(), new RowSelection(), new ResultBudget(48 << 20), (_, _) -> {});
     long workerNs = 0, stateNs = 0, maxStateNs = 0, byteCount = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {
@@ -42,15 +67,24 @@ public class JobCost {
       List<Commit> commits = new ArrayList<>();
       for (int partition = 0; partition < batches.size(); partition++) {
         for (Batch batch : batches.get(partition)) {
-          accumulator.addBatch(new LoggedBatch(null, 0, timeMs, batch), Long.MAX_VALUE);
+          accumulator.addBatch(
+              new LoggedBatch(null, 0, timeMs, batch), Long.MAX_VALUE, (_, _) -> true);
         }
         PartitionProgress end = new PartitionProgress(Checkpoint.START, List.of());
         commits.add(
             new Commit(
-                partition, round + 1, round, end, state.getHorizon(), accumulator.drainDeltas()));
+                partition,
+                round + 1,
+                round,
+                end,
+                state.getHorizon(),
+                accumulator.drainDeltas(),
+                null));
       }
       byte[] record =
-          JobCodec.encodePayloads(new JobRecord.Tick(timeMs, 0, commits), new Random()).getFirst();
+          JobCodec.encodePayloads(
+                  new JobRecord.Tick(timeMs, 0, commits), FeatureGate.ALL_ENABLED, new Random())
+              .getFirst();
       long committedNs = readCpuNs();
       state.applyRecord(JobCodec.decodeRecord(record, null), timeMs);
       workerNs += committedNs - startNs;

@@ -38,7 +38,15 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
 
   public static final MemoryPlan JOB =
       new MemoryPlan(
-          MemoryPool.SMALL_RESPONSES, Set.of(MemoryPool.API_REQUESTS, MemoryPool.HELD_BATCHES));
+          MemoryPool.SMALL_RESPONSES,
+          Set.of(
+              MemoryPool.API_REQUESTS,
+              MemoryPool.HELD_BATCHES,
+              MemoryPool.RULE_STATE,
+              MemoryPool.RULE_SNAPSHOTS,
+              MemoryPool.RULE_RESULTS,
+              MemoryPool.DEFERRED_BATCHES,
+              MemoryPool.NOTIFICATION_REQUESTS));
 
   public static final MemoryPlan CONTROLLER =
       new MemoryPlan(MemoryPool.LARGE_RESPONSES, Set.of(MemoryPool.API_REQUESTS));

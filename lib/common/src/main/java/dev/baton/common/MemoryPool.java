@@ -29,6 +29,16 @@ public enum MemoryPool {
 
   /** Half for unflushed batches, and half for flushed ones that queries still read. */
   REPLICA_BATCHES(32),
+  /** The definitions, windows and undelivered notifications of all rules. */
+  RULE_STATE(32),
+  /** The encoded copy of that state while a snapshot is written or read. */
+  RULE_SNAPSHOTS(17),
+  /** Results of rules that workers have not committed. */
+  RULE_RESULTS(6),
+  /** Batches that are read again to apply costly rules. */
+  DEFERRED_BATCHES(10),
+  /** Requests to the recipients of alerts. */
+  NOTIFICATION_REQUESTS(6),
   /** Merges of data files. */
   MERGES(20),
   /** The state of queries in progress. */

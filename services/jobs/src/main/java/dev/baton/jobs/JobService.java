@@ -1,10 +1,12 @@
 package dev.baton.jobs;
 
+import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.delivery.HttpNotificationSender;
 import dev.baton.jobs.node.JobContext;
+import dev.baton.jobs.node.JobLimits;
 import dev.baton.jobs.node.JobNode;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.RuleStatus;
@@ -20,7 +22,6 @@ import java.util.stream.IntStream;
 
 /** The job role: runs a {@link JobNode} on threads, with notifications over HTTP. */
 public final class JobService {
-  private static final int MAX_WORKER_THREADS = 16;
 
   private JobService() {}
 
@@ -29,21 +30,30 @@ public final class JobService {
    */
   public static Service start(NodeContext node, PartitionedLog log, JobSettings settings) {
     ClusterAccess cluster = node.cluster();
+    JobLimits limits = JobLimits.ofHeap(MemoryPlan.HEAP_BYTES);
     HttpNotificationSender sender =
         new HttpNotificationSender(
-            new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName));
+            new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName),
+            limits.requestCount());
     ThreadEventLoop loop = new ThreadEventLoop("job-state");
+    ThreadEventLoop snapshotLoop = new ThreadEventLoop("job-snapshot");
     List<ThreadEventLoop> workerLoops =
-        IntStream.range(0, Math.min(MAX_WORKER_THREADS, Runtime.getRuntime().availableProcessors()))
-            .mapToObj(index -> new ThreadEventLoop("job-worker-" + index))
-            .toList();
+        createLoops(
+            "job-worker-",
+            Math.min(limits.maxWorkerThreadCount(), Runtime.getRuntime().availableProcessors()));
+    List<ThreadEventLoop> deferredLoops =
+        createLoops("job-deferred-", limits.deferredWorkerCount());
     JobNode jobNode =
         new JobNode(
             new JobContext(
                 node.self().name(),
                 cluster.awaitSettings(),
+                cluster.watchFeatures(),
+                limits,
                 loop,
                 workerLoops,
+                deferredLoops,
+                snapshotLoop,
                 new SecureRandom(),
                 log,
                 cluster.metadata(),
@@ -54,6 +64,12 @@ public final class JobService {
     node.rpc().addMethod(RuleStatus.METHOD, jobNode::readStatuses);
     node.health().addReadinessCheck(jobNode::listProblems);
     node.health().addPartitionSource(jobNode::listPartitions);
+    node.health().addConditionSource(jobNode::listConditions);
+    Gauge.builder("baton.jobs.deferred.lag", () -> jobNode.getDeferredLagMs() / 1000.0)
+        .baseUnit("seconds")
+        .description(
+            "Age of the oldest event whose counting is deferred because its environment's rules are costly")
+        .register(cluster.meters());
     Gauge.builder("baton.jobs.lag", () -> jobNode.getLagMs() / 1000.0)
         .baseUnit("seconds")
         .description(
@@ -64,7 +80,15 @@ public final class JobService {
       // The loops run the tasks that close the cursors before they stop.
       loop.execute(() -> workerLoops.forEach(ThreadEventLoop::close));
       loop.close();
+      deferredLoops.forEach(ThreadEventLoop::close);
+      snapshotLoop.close();
       sender.close();
     };
+  }
+
+  private static List<ThreadEventLoop> createLoops(String namePrefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new ThreadEventLoop(namePrefix + index))
+        .toList();
   }
 }

@@ -8,7 +8,9 @@ import dev.baton.common.Conditions;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
+import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.rule.SloSpec;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.ApiKey;
@@ -30,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,13 @@ class RuleApiTest {
     sendRequest("GET", trigger, "", 404);
     nodes.stopNode("job-1");
     sendRequest("GET", slo, "", 503);
+    JsonNode definition = sendRequest("GET", slo + "?require_status=false", "", 200);
+    assertThat(definition.toString())
+        .contains("\"state\":\"unknown\"")
+        .doesNotContain("triggered", "total_count");
+    assertThat(sendRequest("GET", "/1/slos/api", "", 200)).containsExactly(definition);
+    sendRequest("DELETE", slo, "", 202);
+    assertThat(sendRequest("GET", "/1/slos/api", "", 200)).isEmpty();
   }
 
   @Test
@@ -180,6 +190,43 @@ class RuleApiTest {
         .contains("limit of 3072 KiB");
     key = "key-2";
     createRule("/1/triggers/api", body);
+  }
+
+  @Test
+  void limitsCostButKeepsEarlierRulesEditable() {
+    String body =
+        SLO.replace(
+            "\"burn_alerts\": [",
+            "\"frequency\": 1, \"burn_alerts\": ["
+                + "{\"alert_type\": \"exhaustion_time\", \"exhaustion_minutes\": 1},".repeat(9));
+    SloSpec spec = Json.parse(body.getBytes(UTF_8), SloSpec.class);
+    for (int index = 0; index < RuleGroup.GROUP_COUNT; index++) {
+      List<Rule> rules =
+          IntStream.iterate(index, id -> id + RuleGroup.GROUP_COUNT)
+              .limit(30)
+              .mapToObj(id -> new Rule("%016x".formatted(id), 1, "api", spec))
+              .toList();
+      RuleGroup group = new RuleGroup(1, "environment-1", List.of(0), index, 1, rules);
+      metadata.updateEntry(RuleGroup.TABLE, group.key(), _ -> group);
+    }
+    String path = "/1/slos/api/0000000000000001";
+    waitForField(path, "state", "no_data");
+    sendRequest("PUT", path, body.replace("availability", "renamed"), 200);
+    assertThat(sendRequest("POST", "/1/slos/api", body, 400).toString())
+        .contains("limit of 8192 weighted evaluations per second");
+  }
+
+  @Test
+  void limitsFiltersOfEnvironment() {
+    String body =
+        TRIGGER.replace(
+            "\"filters\": [",
+            "\"filters\": [" + "{\"column\": \"a\", \"op\": \"exists\"},".repeat(99));
+    for (int index = 0; index < 160; index++) {
+      createRule("/1/triggers/api", body);
+    }
+    assertThat(sendRequest("POST", "/1/triggers/api", body, 400).toString())
+        .contains("limit of 16384 filters");
   }
 
   @ParameterizedTest

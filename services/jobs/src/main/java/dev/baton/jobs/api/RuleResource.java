@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Json;
+import dev.baton.common.UnavailableException;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleSpec;
@@ -22,12 +23,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
  * The HTTP paths of one kind of rule. Changes go to the metadata store. Reading a rule that has
- * reached the jobs needs only a job node. Thread-safe.
+ * reached the jobs needs only a job node, and listing rules needs only the metadata store.
+ * Thread-safe.
  */
 public final class RuleResource {
 
@@ -81,10 +84,19 @@ public final class RuleResource {
   }
 
   private HttpResponse getRule(Environment environment, HttpRequest request) {
+    Optional<RuleStatus> found;
+    try {
+      found = statusClient.findStatus(environment.id(), getRuleId(request));
+    } catch (UnavailableException e) {
+      if (!"false".equalsIgnoreCase(request.queryParameter("require_status"))) {
+        throw new UnavailableException(
+            e.getMessage() + "; add require_status=false to read only the definition", e);
+      }
+      return HttpResponse.ofJson(200, describeWithoutStatus(requireRule(environment, request)));
+    }
     RuleStatus status =
-        statusClient
-            .findStatus(environment.id(), getRuleId(request))
-            .filter(found -> isAddressedBy(found.rule(), request))
+        found
+            .filter(candidate -> isAddressedBy(candidate.rule(), request))
             .orElseGet(() -> RuleStatus.createPending(requireRule(environment, request)));
     return HttpResponse.ofJson(200, describeRule(status));
   }
@@ -93,7 +105,7 @@ public final class RuleResource {
     Rule previous = requireRule(environment, request);
     Rule rule = store.replaceRule(environment, previous.id(), parseSpec(request));
     return HttpResponse.ofJson(
-        statusClient.awaitReplacement(environment.id(), previous) ? 200 : 202,
+        statusClient.awaitRevision(environment.id(), rule.id(), rule.revision()) ? 200 : 202,
         describeDefinition(rule));
   }
 
@@ -101,7 +113,7 @@ public final class RuleResource {
     Rule previous = requireRule(environment, request);
     store.deleteRule(environment, previous.id());
     return new HttpResponse(
-        statusClient.awaitReplacement(environment.id(), previous) ? 204 : 202,
+        statusClient.awaitRevision(environment.id(), previous.id(), Long.MAX_VALUE) ? 204 : 202,
         Map.of(),
         new byte[0]);
   }
@@ -138,8 +150,12 @@ public final class RuleResource {
   }
 
   private List<ObjectNode> describeRules(Environment environment, List<Rule> rules) {
-    Map<String, RuleStatus> statuses =
-        statusClient.readStatuses(environment.id(), rules.stream().map(Rule::id).toList());
+    Map<String, RuleStatus> statuses;
+    try {
+      statuses = statusClient.readStatuses(environment.id(), rules.stream().map(Rule::id).toList());
+    } catch (UnavailableException _) {
+      return rules.stream().map(RuleResource::describeWithoutStatus).toList();
+    }
     return rules.stream()
         .map(rule -> describeRule(statuses.getOrDefault(rule.id(), RuleStatus.createPending(rule))))
         .toList();
@@ -154,8 +170,15 @@ public final class RuleResource {
         .setAll(fields);
   }
 
+  private static ObjectNode describeWithoutStatus(Rule rule) {
+    return describeDefinition(rule).putPOJO("state", RuleStatus.State.UNKNOWN);
+  }
+
   private static ObjectNode describeRule(RuleStatus status) {
-    ObjectNode view = describeDefinition(status.rule()).put("active", status.active());
+    ObjectNode view =
+        describeDefinition(status.rule())
+            .putPOJO("state", status.computeState())
+            .put("active", status.active());
     switch (status.rule().spec()) {
       case TriggerSpec _ ->
           view.put("matched_count", status.eventCount()).put("triggered", status.isTriggered(0));

@@ -3,7 +3,6 @@ package dev.baton.jobs.api;
 import dev.baton.common.Futures;
 import dev.baton.common.Polling;
 import dev.baton.common.UnavailableException;
-import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
@@ -37,16 +36,16 @@ final class RuleStatusClient {
   }
 
   /**
-   * Waits until the jobs no longer have {@code replaced} or an earlier revision of it, and returns
-   * false after a timeout.
+   * Waits until the jobs have no revision of the rule below {@code minRevision}, and returns false
+   * after a timeout.
    */
-  boolean awaitReplacement(int environmentId, Rule replaced) {
+  boolean awaitRevision(int environmentId, String ruleId, long minRevision) {
     try {
       return Polling.waitUntil(
           CHANGE_TIMEOUT_MS,
           () ->
-              findStatus(environmentId, replaced.id())
-                  .filter(status -> status.rule().revision() <= replaced.revision())
+              findStatus(environmentId, ruleId)
+                  .filter(status -> status.rule().revision() < minRevision)
                   .isEmpty());
     } catch (UnavailableException _) {
       return false;

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules in the metadata store, linearizably. Thread-safe and blocking. */
 final class RuleStore {
-  private static final int GROUP_COUNT = 32;
-  private static final int MAX_GROUP_BYTES = 96 << 10;
+
   private static final int MAX_RULE_BYTES = 32 << 10;
 
   private static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
@@ -38,21 +37,23 @@ final class RuleStore {
 
   Rule createRule(Environment environment, String dataset, RuleSpec spec) {
     long firstId = random.nextLong();
-    Rule first = new Rule(HexFormat.of().toHexDigits(firstId), 1, dataset, spec);
+    Rule first =
+        new Rule(HexFormat.of().toHexDigits(firstId), computeNextRevision(0), dataset, spec);
     if (tryCreateGroup(environment, first)) {
       return first;
     }
     // Consecutive IDs select every group once.
-    for (int attempt = 0; attempt < GROUP_COUNT; attempt++) {
+    for (int attempt = 1; ; attempt++) {
       String id = HexFormat.of().toHexDigits(firstId + attempt);
       try {
         return requireNonNull(
             updateRule(environment, id, (_, revision) -> new Rule(id, revision, dataset, spec)));
-      } catch (GroupFullException _) {
-        // The next group may have space.
+      } catch (GroupFullException e) {
+        if (attempt == RuleGroup.GROUP_COUNT) {
+          throw e;
+        }
       }
     }
-    throw new GroupFullException(environment);
   }
 
   Rule replaceRule(Environment environment, String id, RuleSpec spec) {
@@ -81,7 +82,7 @@ final class RuleStore {
   }
 
   List<Rule> listRules(Environment environment) {
-    return readGroups(environment, IntStream.range(0, GROUP_COUNT));
+    return readGroups(environment, IntStream.range(0, RuleGroup.GROUP_COUNT));
   }
 
   private interface RuleUpdate {
@@ -90,10 +91,10 @@ final class RuleStore {
   }
 
   private static final class GroupFullException extends InvalidInputException {
-    GroupFullException(Environment environment) {
+    GroupFullException(Environment environment, RuleLimit limit) {
       super(
-          "the rules of environment \"%s\" have reached the limit of %d KiB; delete or shorten some"
-              .formatted(environment.name(), (GROUP_COUNT * MAX_GROUP_BYTES) >> 10));
+          "the rules of environment \"%s\" have reached the limit of %s; delete or simplify some"
+              .formatted(environment.name(), limit.description()));
     }
   }
 
@@ -102,7 +103,7 @@ final class RuleStore {
    * two.
    */
   private boolean tryCreateGroup(Environment environment, Rule rule) {
-    checkSize(environment, rule, List.of(rule));
+    checkLimits(environment, rule, List.of(), List.of(rule));
     int index = getGroupIndex(rule.id());
     try {
       Futures.awaitResult(
@@ -132,34 +133,35 @@ final class RuleStore {
                 RuleGroup.TABLE,
                 formatKey(environment, index),
                 group -> {
-                  long revision = group.map(RuleGroup::revision).orElse(0L) + 1;
-                  List<Rule> rules = new ArrayList<>(group.map(RuleGroup::rules).orElse(List.of()));
+                  long revision = computeNextRevision(group.map(RuleGroup::revision).orElse(0L));
+                  List<Rule> previous = group.map(RuleGroup::rules).orElse(List.of());
+                  List<Rule> rules = new ArrayList<>(previous);
                   Rule replacement = update.apply(selectRule(rules, id), revision);
                   rules.removeIf(rule -> rule.id().equals(id));
                   if (replacement != null) {
                     rules.add(replacement);
-                    checkSize(environment, replacement, rules);
+                    checkLimits(environment, replacement, previous, rules);
                   }
                   return createGroup(environment, index, revision, rules);
                 }));
     return selectRule(stored.value().rules(), id).orElse(null);
   }
 
-  private static void checkSize(Environment environment, Rule rule, List<Rule> group) {
+  private static long computeNextRevision(long previous) {
+    return RuleGroup.computeNextRevision(previous, System.currentTimeMillis());
+  }
+
+  private static void checkLimits(
+      Environment environment, Rule rule, List<Rule> previous, List<Rule> next) {
     int byteCount = Json.toBytes(rule).length;
     if (byteCount > MAX_RULE_BYTES) {
       throw new InvalidInputException(
           "the rule has %d bytes; the limit is %d".formatted(byteCount, MAX_RULE_BYTES));
     }
-    if (group.stream().mapToInt(RuleStore::estimateBytes).sum() > MAX_GROUP_BYTES) {
-      throw new GroupFullException(environment);
+    Optional<RuleLimit> exceeded = RuleLimit.findExceeded(previous, next);
+    if (exceeded.isPresent()) {
+      throw new GroupFullException(environment, exceeded.get());
     }
-  }
-
-  /** Includes one sketch, so that the limit also bounds an environment's state on job nodes. */
-  private static int estimateBytes(Rule rule) {
-    return Json.toBytes(rule).length
-        + rule.spec().toMeasurement(rule.dataset()).estimateSketchBytes();
   }
 
   private List<Rule> readGroups(Environment environment, IntStream indexes) {
@@ -177,10 +179,10 @@ final class RuleStore {
   }
 
   private static int getGroupIndex(String id) {
-    return Math.floorMod(HexFormat.fromHexDigitsToLong(id), GROUP_COUNT);
+    return Math.floorMod(HexFormat.fromHexDigitsToLong(id), RuleGroup.GROUP_COUNT);
   }
 
   private static String formatKey(Environment environment, int index) {
-    return environment.id() + "-" + index;
+    return RuleGroup.formatKey(environment.id(), index);
   }
 }

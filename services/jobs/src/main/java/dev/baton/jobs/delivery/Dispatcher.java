@@ -1,63 +1,55 @@
 package dev.baton.jobs.delivery;
 
+import dev.baton.common.Backoff;
 import dev.baton.common.EventLoop;
 import dev.baton.common.InvalidInputException;
 import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.Notification;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the outbox at least once. The next notification of a channel is sent only after the
- * delivery of the previous one is in the log, so a successor repeats at most the latest. Confined
- * to {@code loop}.
+ * delivery of the previous one is in the log, so a successor repeats at most the latest.
+ * Environments take turns at the requests. Confined to {@code loop}.
  */
 public final class Dispatcher {
-  static final int MAX_IN_FLIGHT = 512;
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final int MAX_IN_FLIGHT_PER_ENVIRONMENT = 16;
-  private static final long MIN_BACKOFF_MS = 500;
-  private static final long MAX_BACKOFF_MS = 30_000;
+  private static final Backoff BACKOFF = new Backoff(500, 30_000);
   private static final long MAX_RETRY_DURATION_MS = Duration.ofDays(1).toMillis();
   private static final long ALERTMANAGER_REFRESH_INTERVAL_MS = 60_000;
 
-  private static final class Delivery {
-    final Notification notification;
-    final long startMs;
-    long nextAttemptMs;
-    boolean isFinished;
-
-    Delivery(Notification notification, long startMs) {
-      this.notification = notification;
-      this.startMs = startMs;
-      nextAttemptMs = startMs;
-    }
-  }
+  private record Turn(DeliveryQueue queue, Iterator<Delivery> due) {}
 
   private final EventLoop loop;
   private final NotificationSender sender;
+  private final int maxRequestCount;
   private final MeterRegistry meters;
-  private final Set<String> busyChannels = new HashSet<>();
-  private final Map<String, Integer> inFlightByEnvironment = new HashMap<>();
-  private final Map<String, Delivery> pendingRefreshes = new LinkedHashMap<>();
-  private Map<String, Delivery> deliveries = Map.of();
-  private long nextRefreshMs;
 
-  public Dispatcher(EventLoop loop, NotificationSender sender, MeterRegistry meters) {
+  /** The least recently served first. */
+  private final SequencedMap<String, DeliveryQueue> queuesByEnvironment = new LinkedHashMap<>();
+
+  private int requestCount;
+  private long nextRefreshMs = Long.MIN_VALUE;
+
+  public Dispatcher(
+      EventLoop loop, NotificationSender sender, int maxRequestCount, MeterRegistry meters) {
     this.loop = loop;
     this.sender = sender;
+    this.maxRequestCount = maxRequestCount;
     this.meters = meters;
   }
 
@@ -66,113 +58,87 @@ public final class Dispatcher {
    * from the outbox. {@code state} must be fresh.
    */
   public Optional<JobRecord> dispatchNotifications(JobState state) {
-    Map<String, Delivery> current = new LinkedHashMap<>();
-    Map<String, String> finishedIds = new LinkedHashMap<>();
-    for (Notification notification : state.listDeliverableNotifications()) {
-      String channel = notification.channel();
-      Delivery known = deliveries.get(channel);
-      Delivery delivery =
-          known != null && known.notification.equals(notification)
-              ? known
-              : new Delivery(notification, loop.monotonicMs());
-      current.put(channel, delivery);
-      if (delivery.isFinished) {
-        finishedIds.put(channel, notification.id());
-        if (notification.status() == Notification.Status.RESOLVED
-            && notification.recipient().type() == Recipient.Protocol.ALERTMANAGER) {
-          // A delayed request of a former evaluator may still make the alert fire again.
-          scheduleRefresh(notification, ALERTMANAGER_REFRESH_INTERVAL_MS);
-        }
-      } else if (isDue(delivery)) {
-        tryStartAttempt(delivery);
+    long nowMs = loop.monotonicMs();
+    state.outbox().environments().forEach(this::getQueue);
+    if (nowMs >= nextRefreshMs) {
+      nextRefreshMs = nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS;
+      // Alertmanager forgets an alert when it restarts, and resolves one that is not repeated.
+      for (Incident incident : state.listIncidents()) {
+        Notification.createAll(incident, Notification.Status.FIRING, incident.startSecond())
+            .forEach(notification -> scheduleRefresh(notification, nowMs));
       }
     }
-    deliveries = current;
-    refreshAlertmanagers(state);
+    Deque<Turn> turns = new ArrayDeque<>();
+    Map<String, String> finishedIds = new LinkedHashMap<>();
+    queuesByEnvironment.forEach((environment, queue) -> {
+      queue.updateDeliveries(state.outbox(), environment, nowMs);
+      queue
+          .streamFinished()
+          .forEach(delivery -> finishedIds.put(delivery.channel, delivery.notification.id()));
+      turns.add(new Turn(queue, queue.listDue(nowMs, state::isCurrent).iterator()));
+    });
+    startAttempts(turns);
+    queuesByEnvironment.values().removeIf(DeliveryQueue::isEmpty);
     return finishedIds.isEmpty()
         ? Optional.empty()
         : Optional.of(new JobRecord.Deliveries(finishedIds));
   }
 
-  /** Alertmanager forgets an alert when it restarts, and resolves one that is not repeated. */
-  private void refreshAlertmanagers(JobState state) {
-    if (loop.monotonicMs() >= nextRefreshMs) {
-      nextRefreshMs = loop.monotonicMs() + ALERTMANAGER_REFRESH_INTERVAL_MS;
-      listFiringByChannel(state).values().forEach(notification -> scheduleRefresh(notification, 0));
+  /** A quarter of the requests is only for environments that have none in flight. */
+  private void startAttempts(Deque<Turn> turns) {
+    while (!turns.isEmpty() && requestCount < maxRequestCount) {
+      Turn turn = turns.removeFirst();
+      while (turn.due().hasNext()) {
+        Delivery delivery = turn.due().next();
+        if (turn.queue().tryAcquireRequest(delivery, maxRequestCount * 3 / 4 - requestCount)) {
+          startAttempt(turn.queue(), delivery);
+          turns.addLast(turn);
+          break;
+        }
+      }
     }
-    if (pendingRefreshes.values().stream().anyMatch(this::isDue)) {
-      Map<String, Notification> firing = listFiringByChannel(state);
-      pendingRefreshes
-          .values()
-          .removeIf(refresh ->
-              isDue(refresh)
-                  && (isObsolete(refresh.notification, firing) || tryStartAttempt(refresh)));
-    }
   }
 
-  private static Map<String, Notification> listFiringByChannel(JobState state) {
-    return state.listIncidents().stream()
-        .flatMap(incident ->
-            Notification.createAll(incident, Notification.Status.FIRING, incident.startSecond())
-                .stream())
-        .filter(notification -> notification.recipient().type() == Recipient.Protocol.ALERTMANAGER)
-        .collect(
-            Collectors.toMap(
-                Notification::channel,
-                notification -> notification,
-                (first, _) -> first,
-                LinkedHashMap::new));
-  }
-
-  private boolean isObsolete(Notification refresh, Map<String, Notification> firing) {
-    Notification current = firing.get(refresh.channel());
-    return deliveries.containsKey(refresh.channel())
-        || (current == null
-            ? refresh.status() == Notification.Status.FIRING
-            : !current.equals(refresh));
-  }
-
-  private void scheduleRefresh(Notification notification, long delayMs) {
-    pendingRefreshes.put(
-        notification.channel(), new Delivery(notification, loop.monotonicMs() + delayMs));
-  }
-
-  private boolean isDue(Delivery delivery) {
-    return delivery.nextAttemptMs <= loop.monotonicMs();
-  }
-
-  private boolean tryStartAttempt(Delivery delivery) {
-    String environment = delivery.notification.incident().source().environment();
-    if (busyChannels.size() >= MAX_IN_FLIGHT
-        || inFlightByEnvironment.getOrDefault(environment, 0) >= MAX_IN_FLIGHT_PER_ENVIRONMENT
-        || !busyChannels.add(delivery.notification.channel())) {
-      return false;
-    }
-    inFlightByEnvironment.merge(environment, 1, Integer::sum);
+  private void startAttempt(DeliveryQueue queue, Delivery delivery) {
+    requestCount++;
+    delivery.attemptCount++;
+    queuesByEnvironment.putLast(delivery.notification.incident().source().environment(), queue);
     loop.onCompletion(
         sender.sendNotification(delivery.notification),
-        _ -> finishAttempt(delivery, null),
-        failure -> finishAttempt(delivery, failure));
-    return true;
+        _ -> finishAttempt(queue, delivery, null),
+        failure -> finishAttempt(queue, delivery, failure));
   }
 
-  private void finishAttempt(Delivery delivery, @Nullable Throwable failure) {
+  private void finishAttempt(DeliveryQueue queue, Delivery delivery, @Nullable Throwable failure) {
+    requestCount--;
+    queue.releaseRequest(delivery);
     Notification notification = delivery.notification;
-    busyChannels.remove(notification.channel());
-    inFlightByEnvironment.computeIfPresent(
-        notification.incident().source().environment(),
-        (_, count) -> count == 1 ? null : count - 1);
-    long elapsedMs = loop.monotonicMs() - delivery.startMs;
+    long nowMs = loop.monotonicMs();
     delivery.isFinished =
         failure == null
             || failure instanceof InvalidInputException
-            || elapsedMs > MAX_RETRY_DURATION_MS;
-    delivery.nextAttemptMs =
-        loop.monotonicMs() + Math.clamp(elapsedMs / 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+            || nowMs - delivery.startMs > MAX_RETRY_DURATION_MS;
+    delivery.nextAttemptMs = nowMs + BACKOFF.computeDelayMs(delivery.attemptCount);
+    if (delivery.isFinished
+        && !delivery.isRefresh
+        && notification.status() == Notification.Status.RESOLVED) {
+      // A delayed request of a former coordinator may still make the alert fire again.
+      scheduleRefresh(notification, nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
+    }
     String outcome = failure == null ? "delivered" : delivery.isFinished ? "dropped" : "retried";
     meters.counter("baton.jobs.notifications", "outcome", outcome).increment();
     if (failure != null && delivery.isFinished) {
       LOG.warn("Dropped notification {}: {}", notification.id(), failure.getMessage());
     }
+  }
+
+  private void scheduleRefresh(Notification notification, long dueMs) {
+    if (notification.recipient().type() == Recipient.Protocol.ALERTMANAGER) {
+      getQueue(notification.incident().source().environment()).scheduleRefresh(notification, dueMs);
+    }
+  }
+
+  private DeliveryQueue getQueue(String environment) {
+    return queuesByEnvironment.computeIfAbsent(environment, _ -> new DeliveryQueue());
   }
 }

@@ -36,7 +36,7 @@ public final class HttpNotificationSender implements NotificationSender, Service
 
   private final CloseableHttpClient client;
 
-  public HttpNotificationSender(AddressGuard guard) {
+  public HttpNotificationSender(AddressGuard guard, int maxRequestCount) {
     SystemDefaultDnsResolver resolver =
         new SystemDefaultDnsResolver() {
           @Override
@@ -49,8 +49,8 @@ public final class HttpNotificationSender implements NotificationSender, Service
             .setConnectionManager(
                 PoolingHttpClientConnectionManagerBuilder.create()
                     .setDnsResolver(resolver)
-                    .setMaxConnTotal(Dispatcher.MAX_IN_FLIGHT)
-                    .setMaxConnPerRoute(Dispatcher.MAX_IN_FLIGHT)
+                    .setMaxConnTotal(maxRequestCount)
+                    .setMaxConnPerRoute(maxRequestCount)
                     .setDefaultConnectionConfig(
                         ConnectionConfig.custom()
                             .setConnectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)

@@ -67,10 +67,16 @@ record NotificationRequest(URI url, byte[] body) {
   /** Accepts both Alertmanager's base URL and the full URL of its alerts. */
   private static URI resolveAlertsUrl(URI target) {
     String path = target.getRawPath().replaceFirst("/$", "");
+    String query = target.getRawQuery() == null ? "" : "?" + target.getRawQuery();
     return path.endsWith(ALERTMANAGER_PATH)
         ? target
         : URI.create(
-            target.getScheme() + "://" + target.getRawAuthority() + path + ALERTMANAGER_PATH);
+            target.getScheme()
+                + "://"
+                + target.getRawAuthority()
+                + path
+                + ALERTMANAGER_PATH
+                + query);
   }
 
   /** Alertmanager identifies an alert by its labels, so a repeated request has no effect. */

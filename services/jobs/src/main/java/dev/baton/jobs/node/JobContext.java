@@ -1,6 +1,7 @@
 package dev.baton.jobs.node;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.FeatureGate;
 import dev.baton.jobs.delivery.NotificationSender;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.JobCodec;
@@ -20,14 +21,20 @@ import java.util.random.RandomGenerator;
 /**
  * What a job node takes from its process, or from a simulation.
  *
- * @param loop runs everything but the workers, and is the only user of {@code random}
- * @param workerLoops run the workers of data partitions
+ * @param loop owns the job state, and is the only user of {@code random}
+ * @param workerLoops run the workers of data partitions, and evaluations
+ * @param deferredLoops each runs one worker of deferred ranges at a time
+ * @param snapshotLoop compresses snapshots
  */
 public record JobContext(
     String nodeName,
     ClusterSettings settings,
+    FeatureGate features,
+    JobLimits limits,
     EventLoop loop,
     List<? extends EventLoop> workerLoops,
+    List<? extends EventLoop> deferredLoops,
+    EventLoop snapshotLoop,
     RandomGenerator random,
     PartitionedLog log,
     MetadataStore metadata,
@@ -56,7 +63,11 @@ public record JobContext(
    * then would repeat the record, and make a lagging follower lag more.
    */
   CompletableFuture<Void> appendRecord(JobRecord record, StateFollower follower) {
-    List<byte[]> payloads = JobCodec.encodePayloads(record, random);
+    return appendPayloads(JobCodec.encodePayloads(record, features, random), follower);
+  }
+
+  /** Like {@link #appendRecord}, for a record that is already encoded. */
+  CompletableFuture<Void> appendPayloads(List<byte[]> payloads, StateFollower follower) {
     CompletableFuture<Void> appended = appendPayload(payloads.getFirst(), follower);
     for (byte[] payload : payloads.subList(1, payloads.size())) {
       appended = appended.thenComposeAsync(_ -> appendPayload(payload, follower), loop);

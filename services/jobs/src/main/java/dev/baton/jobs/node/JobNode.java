@@ -3,31 +3,41 @@ package dev.baton.jobs.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.Feature;
+import dev.baton.common.RepeatedStep;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.jobs.worker.PartitionWorker;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.PartitionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One job node. It follows the system partition, and runs the workers and the evaluator that the
- * placements give it. It stores nothing locally: when the log was trimmed past one of its readers,
- * it recovers from the latest snapshot as it does at its start. Public methods are thread-safe.
+ * One job node. It follows the system partition, and runs the workers, evaluations and coordinator
+ * that the placements give it. It stores nothing locally: when the log was trimmed past one of its
+ * readers, it recovers from the latest snapshot as it does at its start. Public methods are
+ * thread-safe.
  */
 public final class JobNode implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(JobNode.class);
   private static final long POLL_INTERVAL_MS = 100;
+  private static final long CHECK_INTERVAL_MS = 1_000;
+  private static final int MAX_CONDITION_COUNT = 20;
   private static final long RECOVERY_DELAY_MS = 1_000;
   private static final long MAX_STALENESS_MS = 10_000;
 
@@ -43,6 +53,8 @@ public final class JobNode implements Service {
   private boolean isClosed;
   private volatile List<PartitionWorker> workers = List.of();
   private volatile long freshAsOfMs = ReadResult.NEVER_FRESH;
+  private volatile List<NodeCondition> conditions = List.of();
+  private volatile long deferredLagMs;
   private volatile boolean isCatchingUp;
   private volatile String lastFailure = "";
 
@@ -66,6 +78,10 @@ public final class JobNode implements Service {
                 .follower
                 .state()
                 .findStatus(request.environmentId(), id)
+                .map(status ->
+                    context.features().isEnabled(Feature.DISTRIBUTED_RULES)
+                        ? status
+                        : status.withoutDetail())
                 .ifPresent(status -> statuses.put(id, status));
           }
           return new RuleStatus.Reply(statuses);
@@ -80,6 +96,16 @@ public final class JobNode implements Service {
             "the job state has not caught up with the system partition"
                 + (lastFailure.isEmpty() ? "" : "; last failure: " + lastFailure))
         : List.of();
+  }
+
+  /** Returns the faults of single partitions and environments, which leave the node ready. */
+  public List<NodeCondition> listConditions() {
+    return conditions;
+  }
+
+  /** Returns the age of the oldest event of this node's partitions whose counting is deferred. */
+  public long getDeferredLagMs() {
+    return deferredLagMs;
   }
 
   /** Returns, for both jobs, what is counted of each data partition that this node runs. */
@@ -100,8 +126,8 @@ public final class JobNode implements Service {
   }
 
   /**
-   * Returns a bound on the age of the oldest acked event of this node's partitions that is not
-   * counted; for a new worker, its own age.
+   * Returns a bound on the age of the oldest acked event of this node's partitions that is neither
+   * counted nor deferred; for a new worker, its own age.
    */
   public long getLagMs() {
     return workers.stream()
@@ -159,6 +185,7 @@ public final class JobNode implements Service {
       session.close();
     }
     session = null;
+    conditions = List.of();
     freshAsOfMs = ReadResult.NEVER_FRESH;
   }
 
@@ -167,20 +194,21 @@ public final class JobNode implements Service {
     final StateFollower follower;
     final PartitionCursor cursor;
     final WorkerPool pool;
-    final Evaluator evaluator;
+    final DeferredPool deferredPool;
+    final EvaluationPool evaluationPool;
+    final Coordinator coordinator;
+    final RepeatedStep evictionStep = new RepeatedStep(loop, "evict job state", this::evictState);
+    final RepeatedStep reportStep = new RepeatedStep(loop, "report faults", this::reportFaults);
 
     Session(ConsumerProgress registered) {
       follower =
           new StateFollower(requireNonNull(registered.partitions().get(context.systemPartition())));
       cursor =
           context.log().openCursor(context.systemPartition(), follower.progress().checkpoint());
-      pool =
-          new WorkerPool(
-              context,
-              follower,
-              registered,
-              failure -> loop.execute(() -> handleReadFailure(failure)));
-      evaluator = new Evaluator(context, follower, registrations);
+      pool = new WorkerPool(context, follower, registered);
+      deferredPool = new DeferredPool(context, follower);
+      evaluationPool = new EvaluationPool(context, follower);
+      coordinator = new Coordinator(context, follower, registrations);
     }
 
     void readNext() {
@@ -200,11 +228,53 @@ public final class JobNode implements Service {
       if (equals(session)) {
         if (follower.isRecovered()) {
           pool.runDueSteps();
-          evaluator.runDueSteps();
+          deferredPool.runDueSteps();
+          evaluationPool.runDueSteps();
+          coordinator.runDueSteps();
+          evictionStep.runIfDue(CHECK_INTERVAL_MS);
+          reportStep.runIfDue(CHECK_INTERVAL_MS);
           workers = pool.listWorkers();
         }
         loop.schedule(POLL_INTERVAL_MS, this::runDueSteps);
       }
+    }
+
+    /** Every node holds the whole state, so each one enforces its own limit. */
+    CompletableFuture<?> evictState() {
+      JobState state = follower.state();
+      Optional<JobRecord.Eviction> eviction =
+          state.isUpgraded()
+              ? state.getMemory().planEviction(context.limits().stateBytes())
+              : Optional.empty();
+      if (eviction.isEmpty()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      LOG.warn(
+          "The job state exceeds {} MiB: suspending {} rules, and dropping the oldest notifications of the environments {}",
+          context.limits().stateBytes() >> 20,
+          eviction.get().measurementNumbers().size(),
+          eviction.get().maxOutboxBytes().keySet());
+      return context.appendRecord(eviction.get(), follower);
+    }
+
+    CompletableFuture<?> reportFaults() {
+      Stream<String> suspensions =
+          follower.state().listSuspendedEnvironments().stream()
+              .map(name ->
+                  "alerts of environment \""
+                      + name
+                      + "\" are suspended for lack of memory; raise heap_mb of the job nodes, or delete rules");
+      conditions =
+          Stream.of(
+                  pool.describeFaults(),
+                  coordinator.describeFaults(),
+                  suspensions,
+                  deferredPool.describeFaults())
+              .flatMap(messages -> messages.limit(MAX_CONDITION_COUNT))
+              .map(message -> new NodeCondition(NodeCondition.Kind.DEGRADED, message))
+              .toList();
+      deferredLagMs = deferredPool.getLagMs();
+      return CompletableFuture.completedFuture(null);
     }
 
     void handleReadFailure(Throwable failure) {
@@ -216,7 +286,7 @@ public final class JobNode implements Service {
     void close() {
       cursor.close();
       pool.close();
-      evaluator.close();
+      coordinator.close();
     }
   }
 }

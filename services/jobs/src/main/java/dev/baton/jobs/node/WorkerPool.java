@@ -7,20 +7,24 @@ import dev.baton.common.Futures;
 import dev.baton.common.RepeatedStep;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.CountedPrefix;
+import dev.baton.jobs.state.CountingProgress;
+import dev.baton.jobs.state.DeferredRange;
 import dev.baton.jobs.state.JobRecord;
-import dev.baton.jobs.worker.DeltaAccumulator;
+import dev.baton.jobs.worker.BatchCounter;
 import dev.baton.jobs.worker.PartitionWorker;
 import dev.baton.jobs.worker.ResultBudget;
+import dev.baton.jobs.worker.WorkerThread;
 import dev.baton.metadata.registry.ConsumerProgress;
-import dev.baton.scan.RowSelection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs a worker for each data partition that this node owns, and logs all their commits in one
@@ -29,26 +33,24 @@ import java.util.function.Consumer;
 final class WorkerPool {
   private static final long COMMIT_INTERVAL_MS = 500;
 
+  /** A partition stops committing while one key has this many: over two hours of commits. */
+  private static final int MAX_DEFERRED_RANGE_COUNT = 16_384;
+
   private final JobContext context;
   private final StateFollower follower;
   private final ConsumerProgress registered;
-  private final Consumer<Throwable> onReadFailure;
   private final SortedMap<Integer, PartitionWorker> workers = new TreeMap<>();
-  private final List<RowSelection> rowsByLoop;
-  private final ResultBudget budget = new ResultBudget();
+  private final List<WorkerThread> threads;
+  private final ResultBudget budget;
   private final RepeatedStep commitStep;
   private int startedWorkerCount;
 
-  WorkerPool(
-      JobContext context,
-      StateFollower follower,
-      ConsumerProgress registered,
-      Consumer<Throwable> onReadFailure) {
+  WorkerPool(JobContext context, StateFollower follower, ConsumerProgress registered) {
     this.context = context;
     this.follower = follower;
     this.registered = registered;
-    this.onReadFailure = onReadFailure;
-    rowsByLoop = context.workerLoops().stream().map(_ -> new RowSelection()).toList();
+    threads = context.workerLoops().stream().map(WorkerThread::new).toList();
+    budget = new ResultBudget(context.limits().resultBytes());
     commitStep = new RepeatedStep(context.loop(), "log the workers' commits", this::appendCommits);
   }
 
@@ -60,6 +62,17 @@ final class WorkerPool {
     return List.copyOf(workers.values());
   }
 
+  Stream<String> describeFaults() {
+    return workers.values().stream()
+        .flatMap(worker ->
+            worker
+                .findFailure()
+                .map(failure ->
+                    "the jobs cannot count partition %d, so the rules of its environments wait: %s"
+                        .formatted(worker.partition(), failure))
+                .stream());
+  }
+
   void close() {
     workers.values().forEach(PartitionWorker::close);
   }
@@ -69,8 +82,13 @@ final class WorkerPool {
     if (workers.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    if (follower.state().isUpgraded()) {
+      workers.values().forEach(PartitionWorker::enableDeferral);
+    }
+    Set<Integer> blockedPartitions = findBlockedPartitions();
     List<CompletableFuture<Optional<Commit>>> commits =
         workers.values().stream()
+            .filter(worker -> !blockedPartitions.contains(worker.partition()))
             .map(worker ->
                 worker.prepareCommit(
                     getCountedPrefix(worker.partition()),
@@ -89,6 +107,15 @@ final class WorkerPool {
             loop);
   }
 
+  private Set<Integer> findBlockedPartitions() {
+    CountingProgress progress = follower.state().progress();
+    return progress.listOldestRanges().stream()
+        .map(DeferredRange::key)
+        .filter(key -> progress.getRanges(key).size() >= MAX_DEFERRED_RANGE_COUNT)
+        .map(DeferredRange.Key::partition)
+        .collect(Collectors.toSet());
+  }
+
   private void assignWorkers() {
     for (int partition = 0; partition < context.settings().partitionCount(); partition++) {
       if (context.isOwner(partition)) {
@@ -100,19 +127,18 @@ final class WorkerPool {
   }
 
   private PartitionWorker createWorker(int partition) {
-    int loopIndex = startedWorkerCount++ % context.workerLoops().size();
+    WorkerThread thread = threads.get(startedWorkerCount++ % threads.size());
     return new PartitionWorker(
         partition,
-        context.workerLoops().get(loopIndex),
+        thread.loop(),
         context.log(),
-        new DeltaAccumulator(follower.state().plans(), rowsByLoop.get(loopIndex), budget),
-        new SplittableRandom(context.random().nextLong()),
-        onReadFailure);
+        new BatchCounter(follower.state().plans(), thread, budget, context.limits().maxBatchCost()),
+        new SplittableRandom(context.random().nextLong()));
   }
 
   private CountedPrefix getCountedPrefix(int partition) {
     return Objects.requireNonNullElseGet(
-        follower.state().prefixes().get(partition),
+        follower.state().progress().prefixes().get(partition),
         () ->
             CountedPrefix.createEmpty(
                 requireNonNull(registered.partitions().get(partition)).checkpoint()));

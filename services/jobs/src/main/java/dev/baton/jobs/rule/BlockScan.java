@@ -3,24 +3,24 @@ package dev.baton.jobs.rule;
 import dev.baton.block.Block;
 import dev.baton.block.Column;
 import dev.baton.scan.Aggregate;
-import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import java.util.BitSet;
 import java.util.List;
 
-/**
- * Selects rows of one block by a plan's conditions, each of which it evaluates at most once. Not
- * thread-safe.
- */
+/** Selects rows of one block by a plan's conditions, whose matches it caches. Not thread-safe. */
 final class BlockScan {
+  /** Past this, a condition that is not cached is evaluated at each use. */
+  private static final int MAX_CACHED_BYTES = 1 << 20;
+
   private final Block block;
   private final RowSelection scratch;
-  private final List<RowFilter> conditions;
+  private final List<LazyRowFilter> conditions;
   private final Column sampleRates;
   private final BitSet[] matchesByCondition;
   private final BitSet selected;
+  private int cachedBytes;
 
-  BlockScan(Block block, RowSelection scratch, List<RowFilter> conditions) {
+  BlockScan(Block block, RowSelection scratch, List<LazyRowFilter> conditions) {
     this.block = block;
     this.scratch = scratch;
     this.conditions = conditions;
@@ -61,18 +61,22 @@ final class BlockScan {
   }
 
   private BitSet getMatches(int conditionIndex) {
-    if (matchesByCondition[conditionIndex] == null) {
-      conditions.get(conditionIndex).selectRows(block, scratch);
-      BitSet matches = new BitSet(block.rowCount());
-      if (scratch.size() == block.rowCount()) {
-        matches.set(0, block.rowCount());
-      } else {
-        for (int position = 0; position < scratch.size(); position++) {
-          matches.set(scratch.getRow(position));
-        }
+    if (matchesByCondition[conditionIndex] != null) {
+      return matchesByCondition[conditionIndex];
+    }
+    conditions.get(conditionIndex).getFilter().selectRows(block, scratch);
+    BitSet matches = new BitSet(block.rowCount());
+    if (scratch.size() == block.rowCount()) {
+      matches.set(0, block.rowCount());
+    } else {
+      for (int position = 0; position < scratch.size(); position++) {
+        matches.set(scratch.getRow(position));
       }
+    }
+    if (cachedBytes < MAX_CACHED_BYTES) {
+      cachedBytes += matches.size() / Byte.SIZE;
       matchesByCondition[conditionIndex] = matches;
     }
-    return matchesByCondition[conditionIndex];
+    return matches;
   }
 }

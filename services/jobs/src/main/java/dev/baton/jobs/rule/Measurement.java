@@ -5,6 +5,7 @@ import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,5 +29,17 @@ public record Measurement(
   /** Returns the largest encoded size of a tally's sketch, or 0 if it has none. */
   public int estimateSketchBytes() {
     return hasSketch() ? 16 << 10 : 0;
+  }
+
+  /** Returns about the nanoseconds for one event that passes every filter. */
+  long estimateRowCost() {
+    long filterCost =
+        streamFilters().mapToLong(filter -> filter.op().isComparison() ? 2 : 32).sum();
+    return filterCost + (hasSketch() ? 32 : calculation == null ? 1 : 4);
+  }
+
+  public Stream<Filter> streamFilters() {
+    return Stream.concat(
+        selection.filters().stream(), goodFilters == null ? Stream.empty() : goodFilters.stream());
   }
 }

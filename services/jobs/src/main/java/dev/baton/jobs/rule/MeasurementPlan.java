@@ -5,7 +5,6 @@ import dev.baton.block.StringDictionary;
 import dev.baton.scan.DatasetFilter;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
-import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MeasurementPlan {
   private static final String ALL = DatasetFilter.ALL_DATASETS;
+  private static final int TYPICAL_ROW_BYTES = 1_024;
+  private static final long ROWS_PER_SCAN_OVERHEAD = 256;
 
   private record Step(
       int index,
@@ -35,7 +37,9 @@ public final class MeasurementPlan {
 
   private final List<Step> steps = new ArrayList<>();
   private final Map<String, List<Step>> stepsByDataset = new HashMap<>();
-  private final List<RowFilter> conditions;
+  private final Map<String, Long> rowCostsByDataset = new HashMap<>();
+  private final List<LazyRowFilter> conditions;
+  private final long maxRowCost;
 
   /** Compiles {@code measurements}, each under the rule-set version that introduced it. */
   public MeasurementPlan(SortedMap<Long, Measurement> measurements) {
@@ -58,15 +62,39 @@ public final class MeasurementPlan {
           .computeIfAbsent(
               DatasetFilter.foldName(measurement.selection().dataset()), _ -> new ArrayList<>())
           .add(step);
+      rowCostsByDataset.merge(
+          DatasetFilter.foldName(measurement.selection().dataset()),
+          measurement.estimateRowCost(),
+          Long::sum);
     });
-    conditions =
-        conditionIndexes.keySet().stream()
-            .map(condition ->
-                RowFilter.compile(
-                    DatasetFilter.of(condition.dataset()),
-                    condition.filters(),
-                    condition.combination()))
-            .toList();
+    conditions = conditionIndexes.keySet().stream().map(LazyRowFilter::new).toList();
+    maxRowCost = rowCostsByDataset.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns whether {@code ruleSetVersion} has any of the measurements. */
+  public boolean appliesTo(long ruleSetVersion) {
+    return steps.getFirst().number() <= ruleSetVersion;
+  }
+
+  /** Returns the sum of {@link Measurement#estimateRowCost()} over all datasets. */
+  public long maxRowCost() {
+    return maxRowCost;
+  }
+
+  /**
+   * Returns whether {@code block} would take over {@code maxCost} nanoseconds if no filter rejected
+   * a row.
+   */
+  public boolean exceedsCost(Block block, long maxCost) {
+    long rowCount =
+        ROWS_PER_SCAN_OVERHEAD
+            + Math.max(block.rowCount(), block.decodedBytes() / TYPICAL_ROW_BYTES);
+    return maxRowCost * rowCount > maxCost
+        && listDatasetKeys(block).stream()
+                    .mapToLong(dataset -> rowCostsByDataset.getOrDefault(dataset, 0L))
+                    .sum()
+                * rowCount
+            > maxCost;
   }
 
   public long getMeasurementNumber(int index) {
@@ -83,23 +111,37 @@ public final class MeasurementPlan {
    *
    * @param rows scratch space
    * @param tallies by index of measurement; null until one matches an event
+   * @param onGrowth gets the bytes by which a tally grew, and may remove tallies from the array
    */
   public void measureBlock(
-      Block block, long ruleSetVersion, RowSelection rows, PartialAggregate[] tallies) {
+      Block block,
+      long ruleSetVersion,
+      RowSelection rows,
+      PartialAggregate[] tallies,
+      LongConsumer onGrowth) {
     BlockScan scan = new BlockScan(block, rows, conditions);
     for (String dataset : listDatasetKeys(block)) {
       for (Step step : stepsByDataset.getOrDefault(dataset, List.of())) {
         if (step.number() <= ruleSetVersion && scan.selectRows(step.conditionIndexes())) {
-          if (tallies[step.index()] == null) {
-            tallies[step.index()] = new PartialAggregate(step.measurement());
-          }
-          tallies[step.index()].addEvents(scan);
-          if (step.goodConditionIndexes() != null && scan.retainRows(step.goodConditionIndexes())) {
-            tallies[step.index()].addGoodEvents(scan);
-          }
+          onGrowth.accept(addSelectedRows(scan, step, tallies));
         }
       }
     }
+  }
+
+  /** Returns the bytes by which the step's tally grew. */
+  private static long addSelectedRows(BlockScan scan, Step step, PartialAggregate[] tallies) {
+    PartialAggregate tally = tallies[step.index()];
+    long previousBytes = tally == null ? 0 : tally.estimateBytes();
+    if (tally == null) {
+      tally = new PartialAggregate(step.measurement());
+      tallies[step.index()] = tally;
+    }
+    tally.addEvents(scan);
+    if (step.goodConditionIndexes() != null && scan.retainRows(step.goodConditionIndexes())) {
+      tally.addGoodEvents(scan);
+    }
+    return tally.estimateBytes() - previousBytes;
   }
 
   private static Set<String> listDatasetKeys(Block block) {

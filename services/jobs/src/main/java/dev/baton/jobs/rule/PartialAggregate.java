@@ -1,12 +1,7 @@
 package dev.baton.jobs.rule;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The mergeable result of one {@link Measurement} over some events. Not thread-safe. */
@@ -59,42 +54,36 @@ public final class PartialAggregate {
     goodWeight += scan.sumSampleRates();
   }
 
-  public void merge(PartialAggregate other) {
-    eventCount += other.eventCount;
-    goodCount += other.goodCount;
-    eventWeight += other.eventWeight;
-    goodWeight += other.goodWeight;
+  /** Adds a tally of the same measurement. */
+  public void addTally(Tally tally) {
+    eventCount += tally.eventCount();
+    goodCount += tally.goodCount();
+    eventWeight += tally.eventWeight();
+    goodWeight += tally.goodWeight();
+    mergeAggregate(tally.aggregate());
+  }
+
+  /** Adds {@link Tally#aggregate()} without the tally's counters. */
+  public void mergeAggregate(byte[] encoded) {
+    if (aggregate != null && encoded.length > 0) {
+      aggregate.mergeBytes(encoded);
+    }
+  }
+
+  /** Encodes the result, within {@link Measurement#estimateSketchBytes()}. */
+  public Tally toTally() {
     if (aggregate != null) {
-      aggregate.merge(requireNonNull(other.aggregate));
       aggregate.trimState();
     }
+    return new Tally(
+        eventCount,
+        goodCount,
+        eventWeight,
+        goodWeight,
+        aggregate == null ? new byte[0] : aggregate.toBytes());
   }
 
-  /** Adds what {@link #writeTo} wrote for the same measurement. */
-  public void mergeFrom(CodedInputStream input) throws IOException {
-    eventCount += input.readInt64();
-    goodCount += input.readInt64();
-    eventWeight += input.readInt64();
-    goodWeight += input.readInt64();
-    byte[] aggregateState = input.readByteArray();
-    if (aggregate != null) {
-      aggregate.mergeBytes(aggregateState);
-    }
-  }
-
-  /** Skips what {@link #writeTo} wrote for any measurement. */
-  public static void skipTally(CodedInputStream input) throws IOException {
-    for (int counterIndex = 0; counterIndex < 4; counterIndex++) {
-      var _ = input.readInt64();
-    }
-    input.skipRawBytes(input.readUInt32());
-  }
-
-  public void writeTo(CodedOutputStream output) throws IOException {
-    output.writeInt64NoTag(eventCount);
-    output.writeInt64NoTag(goodCount);
-    output.writeInt64NoTag(eventWeight);
-    output.writeInt64NoTag(goodWeight);
-    output.writeByteArrayNoTag(aggregate == null ? new byte[0] : aggregate.toBytes());
+  long estimateBytes() {
+    return 64 + (aggregate == null ? 0 : Math.min(eventCount * 512, 16 << 10));
   }
 }

@@ -19,6 +19,28 @@ public record RuleGroup(
     int index,
     long revision,
     List<Rule> rules) {
+  public static final int GROUP_COUNT = 32;
+
   /** By {@code ENVIRONMENT_ID-INDEX}. */
   public static final Table<RuleGroup> TABLE = new Table<>("rule-groups", RuleGroup.class, 1024);
+
+  public static String formatKey(int environmentId, int index) {
+    return environmentId + "-" + index;
+  }
+
+  public String key() {
+    return formatKey(environmentId, index);
+  }
+
+  /**
+   * Returns a revision above {@code previous}. It follows the wall clock, so that a restore of
+   * older metadata does not make revisions repeat.
+   */
+  public static long computeNextRevision(long previous, long wallClockMs) {
+    return Math.max(previous + 1, wallClockMs);
+  }
+
+  public RuleGroup withRules(long newRevision, List<Rule> newRules) {
+    return new RuleGroup(environmentId, environmentName, partitions, index, newRevision, newRules);
+  }
 }

@@ -6,6 +6,14 @@ import java.util.List;
 public sealed interface RuleSpec permits TriggerSpec, SloSpec {
   String name();
 
+  /** Returns the seconds between evaluations. */
+  Integer frequency();
+
+  /** Returns whether the rule counts events without firing. */
+  default boolean disabled() {
+    return false;
+  }
+
   Measurement toMeasurement(String dataset);
 
   List<AlertPolicy> listAlerts();

@@ -16,7 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param goodFilters an eligible event is good if it matches all of them
  * @param frequency the seconds between evaluations of the burn alerts
  */
-@JsonIgnoreProperties({"id", "dataset", "active", "total_count", "good_count", "budget_remaining"})
+@JsonIgnoreProperties({
+  "id",
+  "dataset",
+  "active",
+  "state",
+  "total_count",
+  "good_count",
+  "budget_remaining"
+})
 public record SloSpec(
     String name,
     @Nullable String description,

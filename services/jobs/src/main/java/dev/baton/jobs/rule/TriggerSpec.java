@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param frequency the seconds between evaluations
  * @param disabled it counts events, but does not fire
  */
-@JsonIgnoreProperties({"id", "dataset", "active", "matched_count", "triggered"})
+@JsonIgnoreProperties({"id", "dataset", "active", "state", "matched_count", "triggered"})
 public record TriggerSpec(
     String name,
     @Nullable String description,
@@ -105,15 +105,15 @@ public record TriggerSpec(
             + " over "
             + query.timeRange()
             + " s";
-    return disabled
-        ? List.of()
-        : List.of(
-            new AlertPolicy(
-                condition,
-                query.timeRange(),
-                frequency,
-                recipients,
-                (window, _, isPartial) -> findViolation(window, isPartial)));
+    // A disabled trigger keeps its alert, so that its window is whole when it is enabled.
+    return List.of(
+        new AlertPolicy(
+            condition,
+            query.timeRange(),
+            frequency,
+            disabled ? List.of() : recipients,
+            (window, _, isPartial) ->
+                disabled ? Optional.empty() : findViolation(window, isPartial)));
   }
 
   private Optional<Number> findViolation(PartialAggregate window, boolean isPartial) {

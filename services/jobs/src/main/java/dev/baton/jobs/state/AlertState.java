@@ -2,12 +2,14 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.Measurement;
-import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.rule.Tally;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates one {@link AlertPolicy} at the multiples of its frequency. */
+/** The window and the incident of one {@link AlertPolicy}. */
 final class AlertState {
   /**
    * Evaluations that an outage delays by more than this are skipped, which bounds the window's
@@ -18,32 +20,47 @@ final class AlertState {
   /** The same bound for a window of sketches, whose buckets are a thousand times larger. */
   private static final int MAX_DELAYED_SKETCH_COUNT = 60;
 
-  record Snapshot(byte[] window, long evaluatedSecond, @Nullable Incident incident) {
+  record Snapshot(
+      byte[] window,
+      long evaluatedSecond,
+      @Nullable Incident incident,
+      @Nullable LateWindow lateWindow) {
     static Snapshot createEmpty(long nowSecond) {
-      return new Snapshot(new byte[0], nowSecond, null);
+      return new Snapshot(new byte[0], nowSecond, null, null);
     }
   }
 
-  private final Incident.Source source;
+  /**
+   * After an edit that makes buckets shorter, the time of an earlier event is known only to its old
+   * bucket. The alert's window then has each such event at its earliest possible second, and this
+   * one at its latest. The alert changes only if both agree.
+   *
+   * @param endSecond ranges that end after this have no such event
+   */
+  record LateWindow(byte[] window, long endSecond) {}
+
   private final AlertPolicy policy;
   private final Window window;
   private final Outbox outbox;
   private final int maxDelaySeconds;
+  private final long lateEndSecond;
+  private @Nullable Window lateWindow;
   private long evaluatedSecond;
   private @Nullable Incident incident;
 
-  AlertState(
-      Incident.Source source,
-      AlertPolicy policy,
-      Measurement measurement,
-      Outbox outbox,
-      Snapshot snapshot) {
-    this.source = source;
+  AlertState(AlertPolicy policy, Measurement measurement, Outbox outbox, Snapshot snapshot) {
     this.policy = policy;
     this.outbox = outbox;
     window =
         new Window(
             measurement, policy.rangeSeconds(), policy.frequencySeconds(), snapshot.window());
+    LateWindow late = snapshot.lateWindow();
+    lateWindow =
+        late == null
+            ? null
+            : new Window(
+                measurement, policy.rangeSeconds(), policy.frequencySeconds(), late.window());
+    lateEndSecond = late == null ? 0 : late.endSecond();
     maxDelaySeconds =
         measurement.hasSketch()
             ? Math.min(MAX_DELAY_SECONDS, MAX_DELAYED_SKETCH_COUNT * window.bucketSeconds())
@@ -53,56 +70,75 @@ final class AlertState {
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(window.toBytes(), evaluatedSecond, incident);
+    return toSnapshot(
+        window.toBytes(),
+        evaluatedSecond,
+        lateWindow == null ? null : new LateWindow(lateWindow.toBytes(), lateEndSecond));
+  }
+
+  /** Returns a snapshot with this alert's incident and the given windows. */
+  Snapshot toSnapshot(byte[] encodedWindow, long second, @Nullable LateWindow late) {
+    return new Snapshot(encodedWindow, second, incident, late);
   }
 
   AlertPolicy policy() {
     return policy;
   }
 
+  Window window() {
+    return window;
+  }
+
+  @Nullable Window lateWindow() {
+    return lateWindow;
+  }
+
+  /** Returns the second up to which evaluations are done or skipped. */
+  long evaluatedSecond() {
+    return evaluatedSecond;
+  }
+
+  int maxDelaySeconds() {
+    return maxDelaySeconds;
+  }
+
   Optional<Incident> incident() {
     return Optional.ofNullable(incident);
   }
 
-  long getDueSecond() {
-    return (evaluatedSecond / policy.frequencySeconds() + 1) * policy.frequencySeconds();
-  }
-
-  void addTally(long second, PartialAggregate tally, long nowSecond) {
-    window
-        .addTally(second, tally, Math.max(evaluatedSecond, nowSecond - maxDelaySeconds))
-        .ifPresent(skippedSecond -> evaluatedSecond = skippedSecond);
-  }
-
-  /** Runs, in order, the evaluations that are due up to {@code coveredSecond}. */
-  void evaluateAlert(
-      long activeSecond, long coveredSecond, long nowSecond, Supplier<PartialAggregate> period) {
-    if (getDueSecond() > coveredSecond) {
-      return;
+  void addTally(long second, Tally tally, long nowSecond) {
+    long minEndSecond = Math.max(evaluatedSecond, nowSecond - maxDelaySeconds);
+    window.addTally(second, tally, minEndSecond).ifPresent(this::advanceTo);
+    if (lateWindow != null) {
+      lateWindow.addTally(second, tally, minEndSecond).ifPresent(this::advanceTo);
     }
-    evaluatedSecond = Math.max(evaluatedSecond, nowSecond - maxDelaySeconds);
-    while (getDueSecond() <= coveredSecond) {
-      evaluatedSecond = getDueSecond();
-      // An alert that fired before its rule was changed needs no new proof to keep firing.
-      boolean isPartial =
-          incident == null && evaluatedSecond - policy.rangeSeconds() <= activeSecond;
-      Optional<Number> violation =
-          policy
-              .condition()
-              .findViolation(window.sumRange(evaluatedSecond), period.get(), isPartial);
-      if (violation.isEmpty()) {
-        resolveIncident(evaluatedSecond);
-      } else if (incident == null) {
-        incident =
-            new Incident(
-                source,
-                policy.description(),
-                violation.get(),
-                evaluatedSecond,
-                policy.recipients());
-        outbox.addNotifications(
-            Notification.createAll(incident, Notification.Status.FIRING, evaluatedSecond));
-      }
+  }
+
+  void advanceTo(long second) {
+    evaluatedSecond = Math.max(evaluatedSecond, second);
+    if (evaluatedSecond >= lateEndSecond) {
+      lateWindow = null;
+    }
+  }
+
+  /** Frees the windows, and skips every evaluation that would need their events. */
+  void suspendEvaluation(long nowSecond) {
+    lateWindow = null;
+    advanceTo(window.discardAll(nowSecond));
+  }
+
+  boolean hasEvents() {
+    return Objects.requireNonNullElse(lateWindow, window).hasEvents(evaluatedSecond);
+  }
+
+  long estimateWindowBytes() {
+    return window.estimateBytes() + (lateWindow == null ? 0 : lateWindow.estimateBytes());
+  }
+
+  void openIncident(Incident.Source source, Number value, long second) {
+    if (incident == null) {
+      incident = new Incident(source, policy.description(), value, second, policy.recipients());
+      outbox.addNotifications(Notification.createAll(incident, Notification.Status.FIRING, second));
     }
   }
 
@@ -112,5 +148,31 @@ final class AlertState {
           Notification.createAll(incident, Notification.Status.RESOLVED, second));
       incident = null;
     }
+  }
+
+  /** Continues the incident, and notifies only the recipients that are removed or added. */
+  void replaceRecipients(List<Recipient> recipients, long second) {
+    if (incident != null) {
+      Incident previous = incident;
+      incident =
+          new Incident(
+              previous.source(),
+              previous.condition(),
+              previous.value(),
+              previous.startSecond(),
+              recipients);
+      notifyExcept(
+          Notification.createAll(previous, Notification.Status.RESOLVED, second), recipients);
+      notifyExcept(
+          Notification.createAll(incident, Notification.Status.FIRING, previous.startSecond()),
+          previous.recipients());
+    }
+  }
+
+  private void notifyExcept(List<Notification> notifications, List<Recipient> excluded) {
+    outbox.addNotifications(
+        notifications.stream()
+            .filter(notification -> !excluded.contains(notification.recipient()))
+            .toList());
   }
 }

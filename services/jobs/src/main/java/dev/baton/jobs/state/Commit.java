@@ -1,6 +1,8 @@
 package dev.baton.jobs.state;
 
 import dev.baton.metadata.registry.PartitionProgress;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's results for the events between the commit {@code previousId} and {@code end}. It
@@ -10,6 +12,8 @@ import dev.baton.metadata.registry.PartitionProgress;
  * @param end its checkpoint, and the epoch ends that it crossed
  * @param horizon what {@code end} covers. The next commit is computed with this rule-set version.
  * @param deltas see {@link Deltas}
+ * @param deferredSequences by environment ID, the sequence from which {@code deltas} omit that
+ *     environment's events; see {@link DeferredRange}
  */
 public record Commit(
     int partition,
@@ -17,4 +21,5 @@ public record Commit(
     long previousId,
     PartitionProgress end,
     Watermark horizon,
-    byte[] deltas) {}
+    byte[] deltas,
+    @Nullable Map<Integer, Long> deferredSequences) {}

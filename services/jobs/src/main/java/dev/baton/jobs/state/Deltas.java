@@ -1,6 +1,6 @@
 package dev.baton.jobs.state;
 
-import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Tally;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 /** The encoding of a commit's results: a sequence of measurement number, second and tally. */
 public final class Deltas {
   /** The result of one measurement for the events that were appended in one second. */
-  public record Delta(long measurementNumber, long second, PartialAggregate tally) {}
+  public record Delta(long measurementNumber, long second, Tally tally) {}
 
   private Deltas() {}
 
@@ -33,12 +33,9 @@ public final class Deltas {
         input -> {
           long measurementNumber = input.readInt64();
           long second = input.readInt64();
+          Tally tally = Tally.readFrom(input);
           RuleState rule = rulesByNumber.get(measurementNumber);
-          if (rule == null) {
-            PartialAggregate.skipTally(input);
-          } else {
-            PartialAggregate tally = new PartialAggregate(rule.measurement());
-            tally.mergeFrom(input);
+          if (rule != null) {
             action.accept(rule, new Delta(measurementNumber, second, tally));
           }
         });

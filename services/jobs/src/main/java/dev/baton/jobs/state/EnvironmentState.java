@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,27 +19,57 @@ import org.jspecify.annotations.Nullable;
 final class EnvironmentState {
   record Snapshot(List<RuleGroup> groups, Map<String, RuleState.Snapshot> rules) {}
 
+  private final String name;
   private final List<Integer> partitions;
   private final Outbox outbox;
   private final Map<Long, RuleState> rulesByNumber;
   private final Map<Integer, RuleGroup> groups = new TreeMap<>();
   private final Map<String, RuleState> rules = new TreeMap<>();
 
-  /** Only saves work: evaluating before this second is covered would change nothing. */
+  /** Only saves work: no rule is due before this second. */
   private long dueSecond;
+
+  private boolean hasInactiveRule;
+  private long reservedBytes;
 
   /**
    * {@code rulesByNumber} is the index of all environments' rules, in which this one maintains its
    * own.
    */
-  EnvironmentState(List<Integer> partitions, Outbox outbox, Map<Long, RuleState> rulesByNumber) {
-    this.partitions = partitions;
+  EnvironmentState(RuleGroup firstGroup, Outbox outbox, Map<Long, RuleState> rulesByNumber) {
+    name = firstGroup.environmentName();
+    partitions = firstGroup.partitions();
     this.outbox = outbox;
     this.rulesByNumber = rulesByNumber;
   }
 
   List<Integer> partitions() {
     return partitions;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Collection<RuleGroup> groups() {
+    return groups.values();
+  }
+
+  boolean hasInactiveRule() {
+    return hasInactiveRule;
+  }
+
+  long reservedBytes() {
+    return reservedBytes;
+  }
+
+  long getReservedBytes(int groupIndex) {
+    RuleGroup group = groups.get(groupIndex);
+    return group == null
+        ? 0
+        : group.rules().stream()
+            .mapToLong(rule -> requireNonNull(rules.get(rule.id())).reservedBytes())
+            .sum();
   }
 
   long dueSecond() {
@@ -58,9 +89,9 @@ final class EnvironmentState {
     return group == null ? 0 : group.revision();
   }
 
-  Snapshot toSnapshot() {
+  Snapshot toSnapshot(boolean isUpgraded) {
     Map<String, RuleState.Snapshot> snapshots = new LinkedHashMap<>();
-    rules.forEach((id, rule) -> snapshots.put(id, rule.toSnapshot()));
+    rules.forEach((id, rule) -> snapshots.put(id, rule.toSnapshot(isUpgraded)));
     return new Snapshot(List.copyOf(groups.values()), snapshots);
   }
 
@@ -75,7 +106,8 @@ final class EnvironmentState {
   }
 
   /** Creates, changes and deletes rules so that they match {@code group}. */
-  void replaceGroup(RuleGroup group, LongSupplier nextMeasurementNumber, long nowSecond) {
+  void replaceGroup(
+      RuleGroup group, LongSupplier nextMeasurementNumber, boolean isUpgraded, long nowSecond) {
     RuleGroup previous = groups.put(group.index(), group);
     Set<String> retainedIds = group.rules().stream().map(Rule::id).collect(Collectors.toSet());
     for (Rule rule : previous == null ? List.<Rule>of() : previous.rules()) {
@@ -92,27 +124,62 @@ final class EnvironmentState {
             RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), List.of()),
             nowSecond);
       } else if (current.rule().revision() != rule.revision()) {
+        RuleMigration migration = new RuleMigration(removeRule(rule.id()), rule, nowSecond);
         putRule(
             group,
             rule,
-            removeRule(rule.id()).migrateTo(rule, nextMeasurementNumber, nowSecond),
+            isUpgraded
+                ? migration.migrateState(nextMeasurementNumber)
+                : migration.migrateVersion1State(nextMeasurementNumber),
             nowSecond);
       }
     }
     dueSecond = 0;
   }
 
-  void evaluateAlerts(Watermark covered, long nowSecond) {
-    if (dueSecond <= covered.timeMs() / 1000) {
-      dueSecond = Long.MAX_VALUE;
-      for (RuleState rule : rules.values()) {
-        dueSecond = Math.min(dueSecond, rule.evaluateAlerts(covered, nowSecond));
+  /** Gives each disabled trigger the same empty window on every node, where version 1 had none. */
+  void upgradeRules(long nowSecond) {
+    for (RuleGroup group : groups.values()) {
+      for (Rule rule : group.rules()) {
+        if (rule.spec().disabled()) {
+          RuleState previous = removeRule(rule.id());
+          putRule(
+              group,
+              rule,
+              new RuleMigration(previous, rule, nowSecond)
+                  .migrateVersion1State(previous::measurementNumber),
+              nowSecond);
+        }
       }
     }
   }
 
+  void activateRules(Watermark covered, long nowSecond) {
+    rules.values().forEach(rule -> rule.activateIfCovered(covered, nowSecond));
+    hasInactiveRule = !rules.values().stream().allMatch(RuleState::isActive);
+    dueSecond = 0;
+  }
+
+  /** Returns an evaluator for each rule that is due up to {@code coveredSecond}. */
+  List<RuleEvaluator> createEvaluators(long coveredSecond, long nowSecond) {
+    List<RuleEvaluator> evaluators = new ArrayList<>();
+    if (dueSecond <= coveredSecond) {
+      dueSecond = Long.MAX_VALUE;
+      for (RuleState rule : rules.values()) {
+        long ruleDueSecond = rule.getDueSecond();
+        dueSecond = Math.min(dueSecond, ruleDueSecond);
+        if (ruleDueSecond <= coveredSecond) {
+          evaluators.add(new RuleEvaluator(rule, coveredSecond, nowSecond));
+        }
+      }
+    }
+    return evaluators;
+  }
+
   private void putRule(RuleGroup group, Rule rule, RuleState.Snapshot snapshot, long nowSecond) {
-    RuleState state = new RuleState(group.environmentName(), rule, outbox, snapshot, nowSecond);
+    RuleState state = new RuleState(group, rule, outbox, snapshot, nowSecond);
+    hasInactiveRule |= !state.isActive();
+    reservedBytes += state.reservedBytes();
     rules.put(rule.id(), state);
     rulesByNumber.put(state.measurementNumber(), state);
   }
@@ -120,6 +187,7 @@ final class EnvironmentState {
   private RuleState removeRule(String id) {
     RuleState state = requireNonNull(rules.remove(id));
     rulesByNumber.remove(state.measurementNumber());
+    reservedBytes -= state.reservedBytes();
     return state;
   }
 }

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.log.Position;
@@ -23,7 +25,8 @@ import java.util.random.RandomGenerator;
 
 /** Encodes the records and snapshots of the system partition, as the package description says. */
 public final class JobCodec {
-  private static final StoredFormat FORMAT = new StoredFormat("BJOB", 1);
+  private static final StoredFormat FORMAT = new StoredFormat("BJOB", JobState.VERSION);
+  private static final StoredFormat INITIAL_FORMAT = new StoredFormat("BJOB", 1);
   private static final int FRAGMENT_BYTES = 8 << 20;
 
   /** Replaces an unpaired surrogate in a rule by U+FFFD, as ingest does in events. */
@@ -33,11 +36,13 @@ public final class JobCodec {
   private JobCodec() {}
 
   /** Returns the payloads of the batches that hold {@code record}, to be appended in order. */
-  public static List<byte[]> encodePayloads(JobRecord record, RandomGenerator random) {
+  public static List<byte[]> encodePayloads(
+      JobRecord record, FeatureGate features, RandomGenerator random) {
+    StoredFormat format = features.isEnabled(Feature.DISTRIBUTED_RULES) ? FORMAT : INITIAL_FORMAT;
     byte[] encoded = encodeValue(record);
     int count = Math.ceilDiv(encoded.length, FRAGMENT_BYTES);
     if (count == 1) {
-      return List.of(FORMAT.wrapPayload(encoded));
+      return List.of(format.wrapPayload(encoded));
     }
     long recordId = random.nextLong();
     List<byte[]> payloads = new ArrayList<>();
@@ -48,7 +53,7 @@ public final class JobCodec {
       JobRecord fragment =
           new JobRecord.Fragment(
               recordId, record instanceof JobRecord.Snapshot, index, count, bytes);
-      payloads.add(FORMAT.wrapPayload(encodeValue(fragment)));
+      payloads.add(format.wrapPayload(encodeValue(fragment)));
     }
     return payloads;
   }

@@ -16,7 +16,11 @@ import java.util.Map;
   @JsonSubTypes.Type(value = JobRecord.RuleChanges.class, name = "rule_changes"),
   @JsonSubTypes.Type(value = JobRecord.Deliveries.class, name = "deliveries"),
   @JsonSubTypes.Type(value = JobRecord.Snapshot.class, name = "snapshot"),
-  @JsonSubTypes.Type(value = JobRecord.Fragment.class, name = "fragment")
+  @JsonSubTypes.Type(value = JobRecord.Fragment.class, name = "fragment"),
+  @JsonSubTypes.Type(value = JobRecord.Upgrade.class, name = "upgrade"),
+  @JsonSubTypes.Type(value = JobRecord.Evaluations.class, name = "evaluations"),
+  @JsonSubTypes.Type(value = JobRecord.DeferredCommit.class, name = "deferred_commit"),
+  @JsonSubTypes.Type(value = JobRecord.Eviction.class, name = "eviction")
 })
 public sealed interface JobRecord {
   /**
@@ -44,5 +48,29 @@ public sealed interface JobRecord {
    * fragment.
    */
   record Fragment(long recordId, boolean ofSnapshot, int index, int count, byte[] bytes)
+      implements JobRecord {}
+
+  /**
+   * Raises the state's version, at the same record on every node. The kinds below need version 2.
+   */
+  record Upgrade(int version) implements JobRecord {}
+
+  /** What one node has evaluated. */
+  record Evaluations(List<Evaluation> evaluations) implements JobRecord {}
+
+  /**
+   * The results for the deferred events of {@code key} below {@code endSequence}. It counts only if
+   * the oldest range of that key starts at {@code firstSequence}.
+   */
+  record DeferredCommit(DeferredRange.Key key, long firstSequence, long endSequence, byte[] deltas)
+      implements JobRecord {}
+
+  /**
+   * Frees memory.
+   *
+   * @param measurementNumbers the rules whose alerts lose their windows
+   * @param maxOutboxBytes by environment name, the size to which its outbox shrinks
+   */
+  record Eviction(List<Long> measurementNumbers, Map<String, Long> maxOutboxBytes)
       implements JobRecord {}
 }

@@ -5,52 +5,72 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.RuleGroup;
-import dev.baton.log.Checkpoint;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds the records of the system partition into counts, alerts and notifications. Deterministic,
  * and not thread-safe.
  *
- * <p>The counted commits of a data partition form one chain, so each event is counted once,
- * whichever nodes believe that they own the partition. Job time never decreases. It advances with
- * the nodes' monotonic clocks, and jumps ahead only as far as the wall clocks of two nodes agree.
+ * <p>Job time never decreases. It advances with the nodes' monotonic clocks, and jumps ahead only
+ * as far as the wall clocks of two nodes agree.
+ *
+ * <p>In version 1, evaluation is part of the fold, so every node evaluates every rule. From version
+ * 2, one node evaluates each environment and logs the outcome.
  */
 public final class JobState {
+  /** The latest version of the state and its records. */
+  public static final int VERSION = 2;
+
   private static final long EVALUATION_INTERVAL_MS = 500;
 
-  /** An immutable copy of the state. */
+  /**
+   * An immutable copy of the state. Version 1 has neither {@code version} nor {@code
+   * deferredRanges}.
+   */
   public record Snapshot(
       Watermark horizon,
       Map<Integer, CountedPrefix> prefixes,
       List<EnvironmentState.Snapshot> environments,
-      List<Notification> outbox) {
+      List<Notification> outbox,
+      @Nullable Integer version,
+      @Nullable List<DeferredRange> deferredRanges) {
     public static final Snapshot EMPTY =
-        new Snapshot(Watermark.START, Map.of(), List.of(), List.of());
+        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null);
   }
 
-  private final Map<Integer, CountedPrefix> prefixes = new HashMap<>();
   private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
+  private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
   private final Map<Long, RuleState> rulesByNumber = new HashMap<>();
   private final Outbox outbox = new Outbox();
   private final Map<Integer, MeasurementPlan> plans = new ConcurrentHashMap<>();
+  private final CountingProgress progress;
+  private int version;
   private long ruleSetVersion;
   private long timeMs;
 
   public JobState(Snapshot snapshot) {
     ruleSetVersion = snapshot.horizon().ruleSetVersion();
     timeMs = snapshot.horizon().timeMs();
-    prefixes.putAll(snapshot.prefixes());
+    version = Objects.requireNonNullElse(snapshot.version(), 1);
+    progress =
+        new CountingProgress(
+            snapshot.prefixes(),
+            Objects.requireNonNullElse(snapshot.deferredRanges(), List.of()),
+            this::addDeltas);
     outbox.addNotifications(snapshot.outbox());
     snapshot
         .environments()
@@ -63,9 +83,13 @@ public final class JobState {
   public Snapshot toSnapshot() {
     return new Snapshot(
         getHorizon(),
-        new TreeMap<>(prefixes),
-        environments.values().stream().map(EnvironmentState::toSnapshot).toList(),
-        outbox.listAll());
+        new TreeMap<>(progress.prefixes()),
+        environments.values().stream()
+            .map(environment -> environment.toSnapshot(isUpgraded()))
+            .toList(),
+        outbox.listAll(),
+        isUpgraded() ? version : null,
+        isUpgraded() ? progress.listAllRanges() : null);
   }
 
   /** Applies the next record, which the log's writer stamped with {@code appendTimeMs}. */
@@ -75,17 +99,25 @@ public final class JobState {
       case JobRecord.RuleChanges changes -> applyRuleChanges(changes.groups());
       case JobRecord.Deliveries deliveries ->
           deliveries.notificationIdsByChannel().forEach(outbox::removeNotification);
+      case JobRecord.Upgrade upgrade -> applyUpgrade(upgrade);
+      case JobRecord.Evaluations logged -> logged.evaluations().forEach(this::applyEvaluation);
+      case JobRecord.DeferredCommit commit -> progress.applyDeferredCommit(commit);
+      case JobRecord.Eviction eviction -> applyEviction(eviction);
       case JobRecord.Snapshot _, JobRecord.Fragment _ -> {}
     }
+  }
+
+  /** Returns whether the records of version 2 may be logged. */
+  public boolean isUpgraded() {
+    return version > 1;
   }
 
   public Watermark getHorizon() {
     return new Watermark(ruleSetVersion, timeMs);
   }
 
-  /** Returns a live view of the data partitions that have a counted commit. */
-  public Map<Integer, CountedPrefix> prefixes() {
-    return Collections.unmodifiableMap(prefixes);
+  public CountingProgress progress() {
+    return progress;
   }
 
   /** Returns a live view, which any thread may read, of the plans by environment ID. */
@@ -104,12 +136,68 @@ public final class JobState {
     RuleState rule = environment == null ? null : environment.findRule(ruleId);
     return environment == null || rule == null
         ? Optional.empty()
-        : Optional.of(rule.getStatus(getCoveredHorizon(environment), timeMs / 1000));
+        : Optional.of(rule.getStatus(getCoveredHorizon(environmentId, environment), timeMs / 1000));
   }
 
-  /** Returns the notifications that no undelivered one precedes. */
-  public List<Notification> listDeliverableNotifications() {
-    return outbox.listDeliverable();
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  public StateMemory getMemory() {
+    return new StateMemory(environments, outbox);
+  }
+
+  public String getEnvironmentName(int environmentId) {
+    EnvironmentState environment = environments.get(environmentId);
+    return environment == null ? Integer.toString(environmentId) : environment.name();
+  }
+
+  public Stream<RuleGroup> streamGroups() {
+    return environments.values().stream().flatMap(environment -> environment.groups().stream());
+  }
+
+  /** Returns the names of the environments that have a suspended rule. */
+  public List<String> listSuspendedEnvironments() {
+    return environments.values().stream()
+        .filter(environment ->
+            environment.rules().stream().anyMatch(rule -> rule.isSuspended(timeMs / 1000)))
+        .map(EnvironmentState::name)
+        .toList();
+  }
+
+  /**
+   * Returns evaluators for the rules that are due, by environment ID.
+   *
+   * @param isSelected gets the ID and the partitions of an environment
+   */
+  public Map<Integer, List<RuleEvaluator>> createEvaluators(
+      BiPredicate<Integer, List<Integer>> isSelected) {
+    Map<Integer, List<RuleEvaluator>> evaluators = new LinkedHashMap<>();
+    environments.forEach((id, environment) -> {
+      if (environment.dueSecond() <= timeMs / 1000
+          && isSelected.test(id, environment.partitions())) {
+        evaluators.put(
+            id,
+            environment.createEvaluators(
+                getCoveredHorizon(id, environment).timeMs() / 1000, timeMs / 1000));
+      }
+    });
+    evaluators.values().removeIf(List::isEmpty);
+    return evaluators;
+  }
+
+  /** Returns whether {@code notification} still describes its alert to its recipient. */
+  public boolean isCurrent(Notification notification) {
+    Incident.Source source = notification.incident().source();
+    Optional<Incident> open =
+        Optional.ofNullable(environmentsByName.get(source.environment()))
+            .map(environment -> environment.findRule(source.ruleId()))
+            .flatMap(rule -> rule.findIncident(source))
+            .filter(incident -> incident.recipients().contains(notification.recipient()));
+    return notification.status() == Notification.Status.RESOLVED
+        ? open.isEmpty()
+        : open.filter(incident -> incident.startSecond() == notification.incident().startSecond())
+            .isPresent();
   }
 
   public List<Incident> listIncidents() {
@@ -125,44 +213,75 @@ public final class JobState {
         Math.max(
             timeMs,
             Math.max(tick.extrapolatedTimeMs(), Math.min(tick.wallClockMs(), appendTimeMs)));
-    tick.commits().forEach(this::applyCommit);
+    tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {
-      for (EnvironmentState environment : environments.values()) {
-        if (environment.dueSecond() <= timeMs / 1000) {
-          environment.evaluateAlerts(getCoveredHorizon(environment), timeMs / 1000);
+      environments.forEach((id, environment) -> {
+        if (environment.hasInactiveRule()) {
+          environment.activateRules(getCoveredHorizon(id, environment), timeMs / 1000);
         }
+      });
+      if (!isUpgraded()) {
+        evaluateAllRules();
       }
     }
   }
 
-  private void applyCommit(Commit commit) {
-    CountedPrefix prefix = getPrefix(commit.partition());
-    if (commit.previousId() != prefix.lastCommitId()) {
-      return;
+  private void evaluateAllRules() {
+    List<RuleEvaluator> evaluators;
+    do {
+      evaluators =
+          createEvaluators((_, _) -> true).values().stream().flatMap(List::stream).toList();
+      for (RuleEvaluator evaluator : evaluators) {
+        while (evaluator.evaluateNext()) {}
+        applyEvaluation(evaluator.toEvaluation());
+      }
+    } while (!evaluators.isEmpty());
+  }
+
+  private void applyUpgrade(JobRecord.Upgrade upgrade) {
+    if (upgrade.version() > version) {
+      version = upgrade.version();
+      environments.values().forEach(environment -> environment.upgradeRules(timeMs / 1000));
     }
+  }
+
+  private void applyEvaluation(Evaluation evaluation) {
+    RuleState rule = rulesByNumber.get(evaluation.measurementNumber());
+    if (rule != null && rule.rule().revision() == evaluation.revision()) {
+      rule.applyEvaluation(evaluation);
+    }
+  }
+
+  private void applyEviction(JobRecord.Eviction eviction) {
+    eviction.maxOutboxBytes().forEach(outbox::trimBacklog);
+    for (long number : eviction.measurementNumbers()) {
+      RuleState rule = rulesByNumber.get(number);
+      if (rule != null) {
+        rule.alerts().forEach(alert -> alert.suspendEvaluation(timeMs / 1000));
+      }
+    }
+  }
+
+  /** Adds the results for events that follow a prefix which covers {@code horizon}. */
+  private void addDeltas(byte[] deltas, Watermark horizon) {
     // Whatever the writer's clock says, an event belongs neither to
     // an evaluated window nor to the future.
-    long minSecond = prefix.horizon().timeMs() / 1000;
+    long minSecond = horizon.timeMs() / 1000;
     long nowSecond = timeMs / 1000;
     Deltas.decodeDeltas(
-        commit.deltas(),
+        deltas,
         rulesByNumber,
         (rule, delta) ->
             rule.addTally(
                 Math.clamp(delta.second(), minSecond, nowSecond), delta.tally(), nowSecond));
-    prefixes.put(
-        commit.partition(),
-        new CountedPrefix(
-            commit.id(),
-            prefix.progress().advanceTo(commit.end().checkpoint(), commit.end().boundaries()),
-            commit.horizon()));
   }
 
   private void applyRuleChanges(List<RuleGroup> groups) {
     Set<Integer> changedEnvironmentIds = new HashSet<>();
     for (RuleGroup group : groups) {
       if (!hasRevision(group)) {
-        getEnvironment(group).replaceGroup(group, () -> ++ruleSetVersion, timeMs / 1000);
+        getEnvironment(group)
+            .replaceGroup(group, () -> ++ruleSetVersion, isUpgraded(), timeMs / 1000);
         changedEnvironmentIds.add(group.environmentId());
       }
     }
@@ -179,25 +298,16 @@ public final class JobState {
   }
 
   private EnvironmentState getEnvironment(RuleGroup group) {
-    return environments.computeIfAbsent(
-        group.environmentId(),
-        _ -> new EnvironmentState(group.partitions(), outbox, rulesByNumber));
-  }
-
-  private CountedPrefix getPrefix(int partition) {
-    CountedPrefix prefix = prefixes.get(partition);
-    return prefix == null ? CountedPrefix.createEmpty(Checkpoint.START) : prefix;
-  }
-
-  /** Returns what counted commits cover on all partitions of {@code environment}. */
-  private Watermark getCoveredHorizon(EnvironmentState environment) {
-    long minVersion = ruleSetVersion;
-    long minTimeMs = timeMs;
-    for (int partition : environment.partitions()) {
-      Watermark horizon = getPrefix(partition).horizon();
-      minVersion = Math.min(minVersion, horizon.ruleSetVersion());
-      minTimeMs = Math.min(minTimeMs, horizon.timeMs());
+    EnvironmentState environment =
+        environments.computeIfAbsent(
+            group.environmentId(), _ -> new EnvironmentState(group, outbox, rulesByNumber));
+    if (!group.rules().isEmpty()) {
+      environmentsByName.put(environment.name(), environment);
     }
-    return new Watermark(minVersion, minTimeMs);
+    return environment;
+  }
+
+  private Watermark getCoveredHorizon(int environmentId, EnvironmentState environment) {
+    return progress.getCoveredHorizon(environmentId, environment.partitions(), getHorizon());
   }
 }

@@ -2,15 +2,17 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Recipient;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The notifications whose delivery is not yet logged, in order within each channel. */
-final class Outbox {
+public final class Outbox {
   /**
    * Beyond this, an alert that flaps while its recipient is down loses its oldest notifications.
    */
@@ -23,32 +25,44 @@ final class Outbox {
   private static final class Backlog {
     final SequencedMap<Long, Entry> entriesByNumber = new LinkedHashMap<>();
     long byteCount;
+    long version;
   }
 
-  private record Entry(long number, Notification notification, Backlog backlog) {}
+  private record Entry(long number, String channel, Notification notification, Backlog backlog) {}
 
   private final Map<String, Deque<Entry>> channels = new LinkedHashMap<>();
   private final Map<String, Backlog> backlogsByEnvironment = new TreeMap<>();
-  private long nextEntryNumber;
+  private long changeCount;
 
   void addNotifications(List<Notification> notifications) {
     for (Notification notification : notifications) {
       Backlog backlog =
           backlogsByEnvironment.computeIfAbsent(
               notification.incident().source().environment(), _ -> new Backlog());
-      Entry entry = new Entry(nextEntryNumber++, notification, backlog);
+      Entry entry = new Entry(++changeCount, notification.channel(), notification, backlog);
+      backlog.version = changeCount;
       backlog.entriesByNumber.put(entry.number(), entry);
       backlog.byteCount += estimateBytes(notification);
-      Deque<Entry> queue =
-          channels.computeIfAbsent(notification.channel(), _ -> new ArrayDeque<>());
+      Deque<Entry> queue = channels.computeIfAbsent(entry.channel(), _ -> new ArrayDeque<>());
       queue.add(entry);
       if (queue.size() > MAX_CHANNEL_LENGTH) {
         removeEntry(queue.getFirst());
       }
-      while (backlog.byteCount > MAX_ENVIRONMENT_BYTES) {
-        removeEntry(backlog.entriesByNumber.sequencedValues().getFirst());
-      }
+      trimBacklog(notification.incident().source().environment(), MAX_ENVIRONMENT_BYTES);
     }
+  }
+
+  /** Drops the oldest notifications of {@code environment} that exceed {@code maxBytes}. */
+  void trimBacklog(String environment, long maxBytes) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    while (backlog != null && backlog.byteCount > maxBytes) {
+      removeEntry(backlog.entriesByNumber.sequencedValues().getFirst());
+    }
+  }
+
+  long getByteCount(String environment) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    return backlog == null ? 0 : backlog.byteCount;
   }
 
   void removeNotification(String channel, String id) {
@@ -61,9 +75,28 @@ final class Outbox {
     }
   }
 
-  /** Returns the oldest notification of each channel. */
-  List<Notification> listDeliverable() {
-    return channels.values().stream().map(queue -> queue.getFirst().notification()).toList();
+  /** Returns a view of the names of the environments that have notifications. */
+  public Set<String> environments() {
+    return Collections.unmodifiableSet(backlogsByEnvironment.keySet());
+  }
+
+  /** Returns a number that changes with the notifications of {@code environment}; 0 for none. */
+  public long getVersion(String environment) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    return backlog == null ? 0 : backlog.version;
+  }
+
+  /** Returns the oldest notification of each channel of {@code environment}, by channel. */
+  public Map<String, Notification> listDeliverable(String environment) {
+    Map<String, Notification> oldest = new LinkedHashMap<>();
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    if (backlog != null) {
+      backlog
+          .entriesByNumber
+          .values()
+          .forEach(entry -> oldest.putIfAbsent(entry.channel(), entry.notification()));
+    }
+    return oldest;
   }
 
   /** Keeps each environment's order, so that a restored outbox drops the same notifications. */
@@ -77,8 +110,12 @@ final class Outbox {
   private void removeEntry(Entry entry) {
     entry.backlog().entriesByNumber.remove(entry.number());
     entry.backlog().byteCount -= estimateBytes(entry.notification());
+    entry.backlog().version = ++changeCount;
+    if (entry.backlog().entriesByNumber.isEmpty()) {
+      backlogsByEnvironment.remove(entry.notification().incident().source().environment());
+    }
     channels.computeIfPresent(
-        entry.notification().channel(),
+        entry.channel(),
         (_, queue) -> {
           queue.removeIf(queued -> queued.number() == entry.number());
           return queue.isEmpty() ? null : queue;

@@ -4,20 +4,27 @@ import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.SloSpec;
+import dev.baton.jobs.rule.Tally;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The counts and alerts of one revision of a rule. */
 final class RuleState {
-  private static final long INACTIVE = -1;
+  static final long INACTIVE = -1;
+
+  /** A rule whose counts or evaluations are later than this is reported as delayed. */
+  private static final int MAX_NORMAL_DELAY_SECONDS = 30;
 
   /**
    * @param measurementNumber the rule-set version that introduced the measurement
-   * @param activeSecond when all partitions were first known to apply this revision
+   * @param activeSecond the windows have every event after this second
    */
   record Snapshot(
       long measurementNumber,
@@ -30,18 +37,24 @@ final class RuleState {
     }
   }
 
+  private final int environmentId;
+  private final String environmentName;
   private final Rule rule;
   private final Measurement measurement;
   private final long measurementNumber;
+  private final long reservedBytes;
   private final @Nullable Window period;
   private final List<AlertState> alerts = new ArrayList<>(1);
   private long activeSecond;
   private long eventCount;
 
-  RuleState(String environmentName, Rule rule, Outbox outbox, Snapshot snapshot, long nowSecond) {
+  RuleState(RuleGroup group, Rule rule, Outbox outbox, Snapshot snapshot, long nowSecond) {
     this.rule = rule;
+    environmentId = group.environmentId();
+    environmentName = group.environmentName();
     measurement = rule.spec().toMeasurement(rule.dataset());
     measurementNumber = snapshot.measurementNumber();
+    reservedBytes = RuleCosts.estimateReservedBytes(rule);
     activeSecond = snapshot.activeSecond();
     eventCount = snapshot.eventCount();
     period =
@@ -49,18 +62,19 @@ final class RuleState {
             ? new Window(measurement, slo.periodSeconds(), 1, snapshot.period())
             : null;
     for (AlertPolicy policy : rule.spec().listAlerts()) {
-      int index = alerts.size();
       alerts.add(
           new AlertState(
-              new Incident.Source(
-                  environmentName, rule.dataset(), rule.id(), rule.spec().name(), index),
               policy,
               measurement,
               outbox,
-              index < snapshot.alerts().size()
-                  ? snapshot.alerts().get(index)
+              alerts.size() < snapshot.alerts().size()
+                  ? snapshot.alerts().get(alerts.size())
                   : AlertState.Snapshot.createEmpty(nowSecond)));
     }
+  }
+
+  int environmentId() {
+    return environmentId;
   }
 
   Rule rule() {
@@ -75,32 +89,44 @@ final class RuleState {
     return measurementNumber;
   }
 
-  Snapshot toSnapshot() {
-    return createSnapshot(activeSecond);
+  List<AlertState> alerts() {
+    return alerts;
   }
 
-  /**
-   * Returns the state with which the rule's next revision starts. The counts restart if the
-   * measurement changes. An incident continues unless its alert is removed or gets other
-   * recipients.
-   */
-  Snapshot migrateTo(Rule next, LongSupplier nextMeasurementNumber, long nowSecond) {
-    List<AlertPolicy> policies = next.spec().listAlerts();
-    for (int index = 0; index < alerts.size(); index++) {
-      if (index >= policies.size()
-          || !policies.get(index).recipients().equals(alerts.get(index).policy().recipients())) {
-        alerts.get(index).resolveIncident(nowSecond);
-      }
+  @Nullable Window period() {
+    return period;
+  }
+
+  long activeSecond() {
+    return activeSecond;
+  }
+
+  long eventCount() {
+    return eventCount;
+  }
+
+  long reservedBytes() {
+    return reservedBytes;
+  }
+
+  long estimateWindowBytes() {
+    long byteCount = 0;
+    for (AlertState alert : alerts) {
+      byteCount += alert.estimateWindowBytes();
     }
-    Snapshot current = createSnapshot(INACTIVE);
-    return measurement.equals(next.spec().toMeasurement(next.dataset()))
-        ? current
-        : Snapshot.createEmpty(
-            nextMeasurementNumber.getAsLong(),
-            current.alerts().stream()
-                .map(alert ->
-                    new AlertState.Snapshot(new byte[0], alert.evaluatedSecond(), alert.incident()))
-                .toList());
+    return byteCount;
+  }
+
+  /** Version 1 has no alert for a disabled trigger. */
+  Snapshot toSnapshot(boolean isUpgraded) {
+    return new Snapshot(
+        measurementNumber,
+        activeSecond,
+        eventCount,
+        period == null ? new byte[0] : period.toBytes(),
+        !isUpgraded && rule.spec().disabled()
+            ? List.of()
+            : alerts.stream().map(AlertState::toSnapshot).toList());
   }
 
   void resolveIncidents(long nowSecond) {
@@ -111,7 +137,14 @@ final class RuleState {
     return alerts.stream().flatMap(alert -> alert.incident().stream());
   }
 
-  void addTally(long second, PartialAggregate tally, long nowSecond) {
+  /** Returns the open incident that recipients identify by {@code source}. */
+  Optional<Incident> findIncident(Incident.Source source) {
+    return streamIncidents()
+        .filter(incident -> incident.source().alertIndex() == source.alertIndex())
+        .findFirst();
+  }
+
+  void addTally(long second, Tally tally, long nowSecond) {
     eventCount += tally.eventCount();
     if (period != null) {
       period.addTally(second, tally, nowSecond);
@@ -121,29 +154,60 @@ final class RuleState {
     }
   }
 
-  /**
-   * Runs the evaluations that {@code covered} permits, and returns the second that must be covered
-   * before the next call has an effect.
-   */
-  long evaluateAlerts(Watermark covered, long nowSecond) {
-    if (activeSecond == INACTIVE) {
-      if (covered.ruleSetVersion() < measurementNumber) {
-        return 0;
-      }
+  boolean isActive() {
+    return activeSecond != INACTIVE;
+  }
+
+  boolean isSuspended(long nowSecond) {
+    return alerts.stream().anyMatch(alert -> alert.evaluatedSecond() > nowSecond);
+  }
+
+  void activateIfCovered(Watermark covered, long nowSecond) {
+    if (!isActive() && covered.ruleSetVersion() >= measurementNumber) {
       activeSecond = nowSecond;
     }
-    long dueSecond = Long.MAX_VALUE;
+  }
+
+  /** Returns the second that must be covered before the next evaluation. */
+  long getDueSecond() {
+    return isActive() && !alerts.isEmpty()
+        ? getDueSecondAfter(getEvaluatedSecond())
+        : Long.MAX_VALUE;
+  }
+
+  long getDueSecondAfter(long second) {
+    int frequencySeconds = rule.spec().frequency();
+    return (second / frequencySeconds + 1) * frequencySeconds;
+  }
+
+  long getEvaluatedSecond() {
+    long second = Long.MAX_VALUE;
     for (AlertState alert : alerts) {
-      alert.evaluateAlert(
-          activeSecond, covered.timeMs() / 1000, nowSecond, () -> sumPeriod(nowSecond));
-      dueSecond = Math.min(dueSecond, alert.getDueSecond());
+      second = Math.min(second, alert.evaluatedSecond());
     }
-    return dueSecond;
+    return second;
+  }
+
+  void applyEvaluation(Evaluation evaluation) {
+    for (Evaluation.Transition transition : evaluation.transitions()) {
+      AlertState alert = alerts.get(transition.alertIndex());
+      if (transition.second() <= alert.evaluatedSecond()) {
+        continue;
+      }
+      if (transition.value() == null) {
+        alert.resolveIncident(transition.second());
+      } else {
+        alert.openIncident(
+            createSource(transition.alertIndex()), transition.value(), transition.second());
+      }
+    }
+    alerts.forEach(alert -> alert.advanceTo(evaluation.evaluatedSecond()));
   }
 
   RuleStatus getStatus(Watermark covered, long nowSecond) {
     boolean active = covered.ruleSetVersion() >= measurementNumber;
     List<Boolean> triggered = alerts.stream().map(alert -> alert.incident().isPresent()).toList();
+    RuleStatus.Detail detail = new RuleStatus.Detail(getEvaluationState(covered, nowSecond));
     if (rule.spec() instanceof SloSpec slo) {
       PartialAggregate sum = sumPeriod(nowSecond);
       return new RuleStatus(
@@ -152,21 +216,45 @@ final class RuleState {
           sum.eventCount(),
           sum.goodCount(),
           slo.computeBudgetRemaining(sum),
-          triggered);
+          triggered,
+          detail);
     }
-    return new RuleStatus(rule, active, eventCount, 0, 1, triggered);
+    return new RuleStatus(rule, active, eventCount, 0, 1, triggered, detail);
   }
 
-  private PartialAggregate sumPeriod(long nowSecond) {
+  /** Callable from any thread. */
+  PartialAggregate sumPeriod(long nowSecond) {
     return period == null ? new PartialAggregate(measurement) : period.sumRange(nowSecond + 1);
   }
 
-  private Snapshot createSnapshot(long storedActiveSecond) {
-    return new Snapshot(
-        measurementNumber,
-        storedActiveSecond,
-        eventCount,
-        period == null ? new byte[0] : period.toBytes(),
-        alerts.stream().map(AlertState::toSnapshot).toList());
+  private RuleStatus.State getEvaluationState(Watermark covered, long nowSecond) {
+    if (isSuspended(nowSecond)) {
+      return RuleStatus.State.SUSPENDED;
+    }
+    if (Math.min(covered.timeMs() / 1000, getDueSecond()) < nowSecond - MAX_NORMAL_DELAY_SECONDS) {
+      return RuleStatus.State.DELAYED;
+    }
+    boolean hasEvents =
+        period != null ? period.hasEvents(nowSecond + 1) : alerts.getFirst().hasEvents();
+    return hasEvents ? RuleStatus.State.OK : RuleStatus.State.NO_DATA;
+  }
+
+  /**
+   * An incident keeps its index when an edit moves its alert. Recipients identify it by that index,
+   * so a new incident takes the next one that is free.
+   */
+  private Incident.Source createSource(int alertIndex) {
+    Set<Integer> usedIndexes =
+        alerts.stream()
+            .filter(alert -> !alert.equals(alerts.get(alertIndex)))
+            .flatMap(alert -> alert.incident().stream())
+            .map(incident -> incident.source().alertIndex())
+            .collect(Collectors.toSet());
+    int freeIndex = alertIndex;
+    while (usedIndexes.contains(freeIndex)) {
+      freeIndex++;
+    }
+    return new Incident.Source(
+        environmentName, rule.dataset(), rule.id(), rule.spec().name(), freeIndex);
   }
 }

@@ -4,6 +4,7 @@ import dev.baton.jobs.rule.Rule;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the jobs know of one rule.
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param rule the revision that the other fields describe
  * @param eventCount all events that a trigger matched, or the eligible events of an SLO's period
  * @param triggered for each of the rule's alerts, whether it fires
+ * @param detail absent below feature level 2
  */
 public record RuleStatus(
     Rule rule,
@@ -18,7 +20,32 @@ public record RuleStatus(
     long eventCount,
     long goodCount,
     double budgetRemaining,
-    List<Boolean> triggered) {
+    List<Boolean> triggered,
+    @Nullable Detail detail) {
+  /** The summary of a status. */
+  public enum State {
+    /** No job node answers. */
+    UNKNOWN,
+    DISABLED,
+    /** Not all partitions apply the rule yet. */
+    PENDING,
+    /** Its windows were evicted, and it is not evaluated until they are whole again. */
+    SUSPENDED,
+    FIRING,
+    /** Its counts or evaluations are behind. */
+    DELAYED,
+    /** No event of a trigger's window or an SLO's period matches its filters. */
+    NO_DATA,
+    OK
+  }
+
+  /**
+   * What feature level 2 adds to a status.
+   *
+   * @param state the state if the rule is enabled and active, and no alert fires
+   */
+  public record Detail(State state) {}
+
   /** Served by every job node whose copy of the job state is fresh. */
   public static final RpcMethod<Request, Reply> METHOD =
       RpcMethod.ofJson("jobs.rule-status", Request.class, Reply.class);
@@ -31,10 +58,25 @@ public record RuleStatus(
 
   /** Returns the status of a rule that has not reached the jobs. */
   public static RuleStatus createPending(Rule rule) {
-    return new RuleStatus(rule, false, 0, 0, 1, List.of());
+    return new RuleStatus(rule, false, 0, 0, 1, List.of(), null);
   }
 
   public boolean isTriggered(int alertIndex) {
     return alertIndex < triggered.size() && triggered.get(alertIndex);
+  }
+
+  public State computeState() {
+    State quietState = detail != null ? detail.state() : eventCount == 0 ? State.NO_DATA : State.OK;
+    if (rule.spec().disabled()) {
+      return State.DISABLED;
+    }
+    if (triggered.contains(true) && quietState != State.SUSPENDED) {
+      return State.FIRING;
+    }
+    return active ? quietState : State.PENDING;
+  }
+
+  public RuleStatus withoutDetail() {
+    return new RuleStatus(rule, active, eventCount, goodCount, budgetRemaining, triggered, null);
   }
 }

@@ -2,33 +2,27 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Tally;
 import java.math.BigInteger;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A rule's recent tallies, in buckets of time. Buckets are kept encoded, because a decoded sketch
- * takes up to eight times the memory.
+ * A rule's recent tallies, in buckets of time. Thread-safe: the state's thread adds tallies while
+ * others evaluate. Sums merge their aggregates outside the lock.
  */
 final class Window {
   private static final int MAX_BUCKETS_PER_RANGE = 120;
   private static final int MAX_SKETCHES_PER_RANGE = 20;
 
-  /** Holds a whole range of the largest sketches, and three more. */
-  private static final int MAX_CLOSED_BYTES = 400 << 10;
+  /** A window has the memory for a whole range of the largest sketches, and a few more. */
+  private static final int MAX_FULL_SKETCH_COUNT = 26;
 
   private final Measurement measurement;
   private final int rangeSeconds;
   private final int bucketSeconds;
-  private final NavigableMap<Long, byte[]> bucketsByStartSecond = new TreeMap<>();
-
-  /** The bucket that was last added to, which is not in {@link #bucketsByStartSecond}. */
-  private @Nullable PartialAggregate openBucket;
-
-  private long openStartSecond;
+  private Buckets buckets;
+  private long firstRetainedSecond = Long.MIN_VALUE;
 
   /**
    * Creates a window whose sums are exact at multiples of {@code frequencySeconds}, if that takes
@@ -39,93 +33,105 @@ final class Window {
   Window(Measurement measurement, int rangeSeconds, int frequencySeconds, byte[] encoded) {
     this.measurement = measurement;
     this.rangeSeconds = rangeSeconds;
-    bucketSeconds =
-        Math.max(
-            BigInteger.valueOf(rangeSeconds).gcd(BigInteger.valueOf(frequencySeconds)).intValue(),
-            Math.ceilDiv(
-                rangeSeconds,
-                measurement.hasSketch() ? MAX_SKETCHES_PER_RANGE : MAX_BUCKETS_PER_RANGE));
-    Varints.readEntries(encoded, input -> openBucketAt(input.readInt64()).mergeFrom(input));
-    closeBucket();
+    bucketSeconds = computeBucketSeconds(measurement, rangeSeconds, frequencySeconds);
+    buckets = new Buckets(measurement);
+    Varints.readEntries(
+        encoded,
+        input -> buckets.addTally(getBucketStart(input.readInt64()), Tally.readFrom(input)));
   }
 
-  /**
-   * Adds {@code tally}, and discards the buckets that no range with an end from {@code
-   * minEndSecond} includes, or that exceed {@link #MAX_CLOSED_BYTES}.
-   *
-   * @return the last end of a range that lost a bucket to that limit, if not before {@code
-   *     minEndSecond}
-   */
-  OptionalLong addTally(long second, PartialAggregate tally, long minEndSecond) {
-    long previousStartSecond = openStartSecond;
-    openBucketAt(second).merge(tally);
-    long minStartSecond = getBucketStart(minEndSecond - rangeSeconds);
-    // With sketches, the result must not depend on which bucket was open: a snapshot omits that.
-    if (openStartSecond != previousStartSecond || measurement.hasSketch()) {
-      bucketsByStartSecond.headMap(minStartSecond).clear();
-    }
-    return measurement.hasSketch() ? discardExcessBuckets() : OptionalLong.empty();
+  static int computeBucketSeconds(Measurement measurement, int rangeSeconds, int frequencySeconds) {
+    return Math.max(
+        BigInteger.valueOf(rangeSeconds).gcd(BigInteger.valueOf(frequencySeconds)).intValue(),
+        Math.ceilDiv(
+            rangeSeconds,
+            measurement.hasSketch() ? MAX_SKETCHES_PER_RANGE : MAX_BUCKETS_PER_RANGE));
   }
 
-  /** Merges the buckets that overlap the range that ends before {@code endSecond}. */
-  PartialAggregate sumRange(long endSecond) {
-    closeBucket();
-    PartialAggregate sum = new PartialAggregate(measurement);
-    bucketsByStartSecond
-        .subMap(getBucketStart(endSecond - rangeSeconds), endSecond)
-        .values()
-        .forEach(bucket -> Varints.readEntries(bucket, sum::mergeFrom));
-    return sum;
+  int rangeSeconds() {
+    return rangeSeconds;
   }
 
   int bucketSeconds() {
     return bucketSeconds;
   }
 
+  /**
+   * Adds {@code tally}, and discards the buckets that no range with an end from {@code
+   * minEndSecond} includes, or that exceed the window's memory.
+   *
+   * @return the last end of a range that lost a bucket for lack of memory
+   */
+  synchronized OptionalLong addTally(long second, Tally tally, long minEndSecond) {
+    boolean isInLastBucket = buckets.endsWith(getBucketStart(second));
+    buckets.addTally(getBucketStart(second), tally);
+    if (!isInLastBucket || measurement.hasSketch()) {
+      discardBefore(getRangeStart(minEndSecond));
+    }
+    OptionalLong excessSecond =
+        measurement.hasSketch()
+            ? buckets.findExcessBucket(
+                (long) MAX_FULL_SKETCH_COUNT * measurement.estimateSketchBytes())
+            : OptionalLong.empty();
+    if (excessSecond.isEmpty()) {
+      return excessSecond;
+    }
+    long retainedSecond = excessSecond.getAsLong() + bucketSeconds;
+    discardBefore(retainedSecond);
+    return OptionalLong.of(retainedSecond + rangeSeconds - 1);
+  }
+
+  /** Discards every bucket, and returns the last end of a range that may have lost one. */
+  synchronized long discardAll(long nowSecond) {
+    buckets = new Buckets(measurement);
+    firstRetainedSecond = getBucketStart(nowSecond) + bucketSeconds;
+    return firstRetainedSecond + rangeSeconds - 1;
+  }
+
+  /** Merges the buckets that overlap the range that ends before {@code endSecond}. */
+  PartialAggregate sumRange(long endSecond) {
+    PartialAggregate sum = new PartialAggregate(measurement);
+    List<byte[]> aggregates;
+    synchronized (this) {
+      sum.addTally(buckets.sumCounters(getRangeStart(endSecond), endSecond));
+      aggregates = buckets.listAggregates(getRangeStart(endSecond), endSecond);
+    }
+    aggregates.forEach(sum::mergeAggregate);
+    return sum;
+  }
+
+  /** Returns whether no bucket of that range has been discarded. */
+  synchronized boolean retainsRange(long endSecond) {
+    return getRangeStart(endSecond) >= firstRetainedSecond;
+  }
+
+  /** Returns whether that range, or any later bucket, has an event. */
+  synchronized boolean hasEvents(long endSecond) {
+    return buckets.sumCounters(getRangeStart(endSecond), Long.MAX_VALUE).eventCount() > 0;
+  }
+
+  synchronized long estimateBytes() {
+    return buckets.estimateBytes();
+  }
+
   byte[] toBytes() {
-    closeBucket();
-    return Varints.writeBytes(output -> {
-      for (Map.Entry<Long, byte[]> bucket : bucketsByStartSecond.entrySet()) {
-        output.writeInt64NoTag(bucket.getKey());
-        output.writeRawBytes(bucket.getValue());
-      }
-    });
+    return toBytes(Long.MIN_VALUE);
   }
 
-  private OptionalLong discardExcessBuckets() {
-    long byteCount = 0;
-    for (Map.Entry<Long, byte[]> bucket : bucketsByStartSecond.descendingMap().entrySet()) {
-      byteCount += bucket.getValue().length;
-      if (byteCount > MAX_CLOSED_BYTES) {
-        long retainedSecond = bucket.getKey() + bucketSeconds;
-        bucketsByStartSecond.headMap(retainedSecond).clear();
-        return OptionalLong.of(retainedSecond + rangeSeconds - 1);
-      }
-    }
-    return OptionalLong.empty();
+  /** Encodes each bucket under the one of its seconds that is nearest to {@code targetSecond}. */
+  synchronized byte[] toBytes(long targetSecond) {
+    return Varints.writeBytes(output ->
+        buckets.writeTo(
+            output, start -> Math.clamp(targetSecond, start, start + bucketSeconds - 1)));
   }
 
-  private PartialAggregate openBucketAt(long second) {
-    long startSecond = getBucketStart(second);
-    if (openBucket != null && openStartSecond == startSecond) {
-      return openBucket;
-    }
-    closeBucket();
-    PartialAggregate bucket = new PartialAggregate(measurement);
-    byte[] encoded = bucketsByStartSecond.remove(startSecond);
-    if (encoded != null) {
-      Varints.readEntries(encoded, bucket::mergeFrom);
-    }
-    openBucket = bucket;
-    openStartSecond = startSecond;
-    return bucket;
+  private void discardBefore(long second) {
+    buckets.removeBefore(second);
+    firstRetainedSecond = Math.max(firstRetainedSecond, second);
   }
 
-  private void closeBucket() {
-    if (openBucket != null) {
-      bucketsByStartSecond.put(openStartSecond, Varints.writeBytes(openBucket::writeTo));
-      openBucket = null;
-    }
+  private long getRangeStart(long endSecond) {
+    return getBucketStart(endSecond - rangeSeconds);
   }
 
   private long getBucketStart(long second) {

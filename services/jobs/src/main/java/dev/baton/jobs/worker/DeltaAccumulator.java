@@ -8,53 +8,83 @@ import dev.baton.log.LoggedBatch;
 import dev.baton.scan.RowSelection;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** A worker's results since its last commit. Not thread-safe. */
 public final class DeltaAccumulator {
-  private static final int MAX_ENCODED_BYTES = 1 << 20;
+  static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  /** Learns how many bytes of results an environment has added. */
+  public interface ResultListener {
+    void onResults(int environmentId, int byteCount);
+  }
+
+  private record Tallies(int environmentId, PartialAggregate[] byMeasurement) {}
 
   private final Map<Integer, MeasurementPlan> plansByEnvironmentId;
   private final RowSelection rows;
   private final ResultBudget budget;
+  private final ResultListener listener;
 
   /** The tallies of {@link #currentSecond}. Earlier ones are in {@link #encodedDeltas}. */
-  private final Map<MeasurementPlan, PartialAggregate[]> talliesByPlan = new LinkedHashMap<>();
+  private final Map<MeasurementPlan, Tallies> talliesByPlan = new LinkedHashMap<>();
 
   private ByteArrayOutputStream encodedDeltas = new ByteArrayOutputStream();
   private long currentSecond;
+  private long decodedBytes;
   private int unreleasedDrainedBytes;
   private int lastDrainedBytes;
 
   /** {@code rows} is scratch space, which the accumulators of one thread share. */
   public DeltaAccumulator(
-      Map<Integer, MeasurementPlan> plansByEnvironmentId, RowSelection rows, ResultBudget budget) {
+      Map<Integer, MeasurementPlan> plansByEnvironmentId,
+      RowSelection rows,
+      ResultBudget budget,
+      ResultListener listener) {
     this.plansByEnvironmentId = plansByEnvironmentId;
     this.rows = rows;
     this.budget = budget;
+    this.listener = listener;
   }
 
   /**
-   * Applies the rules of {@code ruleSetVersion}. The block of an environment without rules is not
-   * opened.
+   * Applies the rules of {@code ruleSetVersion}, unless {@code isAdmitted} refuses. The block of an
+   * environment without rules is not opened.
    */
-  public void addBatch(LoggedBatch logged, long ruleSetVersion) {
-    MeasurementPlan plan = plansByEnvironmentId.get(logged.batch().environmentId());
-    if (plan != null) {
-      long second = logged.appendTimeMs() / 1000;
-      if (second != currentSecond) {
-        encodeTallies();
-        currentSecond = second;
-      }
-      PartialAggregate[] tallies =
-          talliesByPlan.computeIfAbsent(plan, _ -> new PartialAggregate[plan.measurementCount()]);
-      plan.measureBlock(Block.open(logged.batch().payload()), ruleSetVersion, rows, tallies);
+  public void addBatch(
+      LoggedBatch logged, long ruleSetVersion, BiPredicate<MeasurementPlan, Block> isAdmitted) {
+    int environmentId = logged.batch().environmentId();
+    MeasurementPlan plan = plansByEnvironmentId.get(environmentId);
+    if (plan == null || !plan.appliesTo(ruleSetVersion)) {
+      return;
     }
+    Block block = Block.open(logged.batch().payload());
+    if (!isAdmitted.test(plan, block)) {
+      return;
+    }
+    long second = logged.appendTimeMs() / 1000;
+    if (second != currentSecond) {
+      encodeTallies();
+      currentSecond = second;
+    }
+    Tallies tallies =
+        talliesByPlan.computeIfAbsent(
+            plan, _ -> new Tallies(environmentId, new PartialAggregate[plan.measurementCount()]));
+    plan.measureBlock(block, ruleSetVersion, rows, tallies.byMeasurement(), this::addDecodedBytes);
   }
 
-  /** Returns whether more batches must wait for a commit, of this worker or of others. */
+  int getEncodedBytes() {
+    return encodedDeltas.size();
+  }
+
+  /**
+   * Returns whether more batches like the last ones must wait for a commit, of this worker or of
+   * others.
+   */
   boolean isFull() {
     return encodedDeltas.size() >= MAX_ENCODED_BYTES
         || !budget.hasSpace(Math.max(encodedDeltas.size(), lastDrainedBytes));
@@ -81,27 +111,41 @@ public final class DeltaAccumulator {
   }
 
   void clear() {
+    talliesByPlan.clear();
     var _ = drainDeltas();
     releaseDrainedDeltas();
   }
 
   /** Ends a series of batches. Decoded tallies are several times larger, and outside the budget. */
   void encodeTallies() {
-    if (talliesByPlan.isEmpty()) {
-      return;
+    flushTallies();
+    talliesByPlan.clear();
+  }
+
+  private void addDecodedBytes(long byteCount) {
+    decodedBytes += byteCount;
+    if (decodedBytes > budget.getMaxDecodedBytes()) {
+      flushTallies();
     }
-    List<Deltas.Delta> deltas = new ArrayList<>();
+  }
+
+  private void flushTallies() {
     talliesByPlan.forEach((plan, tallies) -> {
-      for (int index = 0; index < tallies.length; index++) {
-        if (tallies[index] != null) {
+      PartialAggregate[] decoded = tallies.byMeasurement();
+      List<Deltas.Delta> deltas = new ArrayList<>();
+      for (int index = 0; index < decoded.length; index++) {
+        if (decoded[index] != null) {
           deltas.add(
-              new Deltas.Delta(plan.getMeasurementNumber(index), currentSecond, tallies[index]));
+              new Deltas.Delta(
+                  plan.getMeasurementNumber(index), currentSecond, decoded[index].toTally()));
         }
       }
+      Arrays.fill(decoded, null);
+      byte[] encoded = Deltas.encodeDeltas(deltas);
+      budget.acquireBytes(encoded.length);
+      encodedDeltas.writeBytes(encoded);
+      listener.onResults(tallies.environmentId(), encoded.length);
     });
-    byte[] encoded = Deltas.encodeDeltas(deltas);
-    budget.acquireBytes(encoded.length);
-    encodedDeltas.writeBytes(encoded);
-    talliesByPlan.clear();
+    decodedBytes = 0;
   }
 }

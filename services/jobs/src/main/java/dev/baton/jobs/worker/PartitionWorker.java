@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,9 @@ public final class PartitionWorker implements Service {
   private final int partition;
   private final EventLoop loop;
   private final PartitionedLog log;
-  private final DeltaAccumulator accumulator;
+  private final BatchCounter counter;
   private final RandomGenerator random;
-  private final Consumer<Throwable> onReadFailure;
+
   private final long startMs;
   private final List<EpochBoundary> boundaries = new ArrayList<>();
 
@@ -58,6 +57,7 @@ public final class PartitionWorker implements Service {
   private @Nullable PartitionCursor cursor;
   private @Nullable Outstanding outstanding;
 
+  private volatile @Nullable String failure;
   private volatile long freshAsOfMs = ReadResult.NEVER_FRESH;
   private volatile Counted counted = new Counted(Checkpoint.START, ReadResult.NEVER_FRESH);
 
@@ -66,15 +66,13 @@ public final class PartitionWorker implements Service {
       int partition,
       EventLoop loop,
       PartitionedLog log,
-      DeltaAccumulator accumulator,
-      RandomGenerator random,
-      Consumer<Throwable> onReadFailure) {
+      BatchCounter counter,
+      RandomGenerator random) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;
-    this.accumulator = accumulator;
+    this.counter = counter;
     this.random = random;
-    this.onReadFailure = onReadFailure;
     startMs = loop.monotonicMs();
   }
 
@@ -93,6 +91,16 @@ public final class PartitionWorker implements Service {
 
   public Counted counted() {
     return counted;
+  }
+
+  /** Returns why the last attempt to read or count failed. The worker retries at each commit. */
+  public Optional<String> findFailure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** Permits commits with deferred ranges. */
+  public void enableDeferral() {
+    counter.enableDeferral();
   }
 
   /**
@@ -114,7 +122,7 @@ public final class PartitionWorker implements Service {
   public void close() {
     loop.execute(() -> {
       closeCursor();
-      accumulator.clear();
+      counter.clear();
     });
   }
 
@@ -130,7 +138,7 @@ public final class PartitionWorker implements Service {
     if (outstanding != null) {
       counted = new Counted(prefix.progress().checkpoint(), outstanding.freshAsOfMs());
       outstanding = null;
-      accumulator.releaseDrainedDeltas();
+      counter.accumulator().releaseDrainedDeltas();
     }
     return createCommit(base.horizon().advanceTo(horizon));
   }
@@ -146,7 +154,8 @@ public final class PartitionWorker implements Service {
             base.lastCommitId(),
             new PartitionProgress(checkpoint, List.copyOf(boundaries)),
             horizon,
-            accumulator.drainDeltas());
+            counter.accumulator().drainDeltas(),
+            counter.drainDeferredSequences());
     boundaries.clear();
     base = new CountedPrefix(commit.id(), commit.end(), horizon);
     outstanding = new Outstanding(commit, freshAsOfMs);
@@ -154,7 +163,7 @@ public final class PartitionWorker implements Service {
   }
 
   private void rewindTo(CountedPrefix prefix) {
-    accumulator.clear();
+    counter.clear();
     boundaries.clear();
     outstanding = null;
     base = prefix;
@@ -174,7 +183,7 @@ public final class PartitionWorker implements Service {
     if (!source.equals(cursor)) {
       return;
     }
-    if (accumulator.isFull()) {
+    if (counter.isFull()) {
       // The random delay gives all waiting workers the same chance
       // of the budget that a commit releases.
       loop.schedule(1 + random.nextLong(READ_INTERVAL_MS), () -> readNext(source));
@@ -187,16 +196,29 @@ public final class PartitionWorker implements Service {
             applyRead(source, result);
           }
         },
-        failure -> {
+        cause -> {
           if (source.equals(cursor)) {
-            onReadFailure.accept(failure);
+            stopReading(cause);
           }
         });
   }
 
+  /** Without a cursor, the next commit is replaced by a rewind. */
+  private void stopReading(Throwable cause) {
+    failure = cause.toString();
+    closeCursor();
+  }
+
   private void applyRead(PartitionCursor source, ReadResult result) {
-    List<LoggedBatch> added = addBatches(result.batches());
-    accumulator.encodeTallies();
+    List<LoggedBatch> added;
+    try {
+      added = addBatches(result.batches());
+      counter.accumulator().encodeTallies();
+    } catch (RuntimeException e) {
+      stopReading(e);
+      return;
+    }
+    failure = null;
     if (added.size() < result.batches().size()) {
       // The rest is read again, because retaining it for every
       // partition would take too much memory.
@@ -221,10 +243,10 @@ public final class PartitionWorker implements Service {
     for (int index = 0; index < batches.size(); index++) {
       boolean startsRecord =
           index == 0 || !batches.get(index).position().equals(batches.get(index - 1).position());
-      if (startsRecord && accumulator.isFull()) {
+      if (startsRecord && counter.isFull()) {
         return batches.subList(0, index);
       }
-      accumulator.addBatch(batches.get(index), base.horizon().ruleSetVersion());
+      counter.addBatch(batches.get(index), base.horizon().ruleSetVersion());
     }
     return batches;
   }

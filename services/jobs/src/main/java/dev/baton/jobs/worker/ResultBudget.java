@@ -7,19 +7,29 @@ import java.util.concurrent.atomic.AtomicLong;
  * thread can exceed the bound by the results of one second of one partition. Thread-safe.
  */
 public final class ResultBudget {
-  private static final long MAX_NODE_BYTES = 48 << 20;
-
-  /** Only workers with small results use this part, so those with large ones do not delay them. */
-  private static final long RESERVED_BYTES = 16 << 20;
 
   private static final int MAX_SMALL_RESULT_BYTES = 64 << 10;
 
   private final AtomicLong usedBytes = new AtomicLong();
 
-  /** Returns whether a worker whose commits have about {@code resultBytes} may add results. */
+  private final long limitBytes;
+
+  public ResultBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Returns whether a worker whose commits have about {@code resultBytes} may add results. A third
+   * of the budget is for small results only, so that large ones do not delay them.
+   */
   boolean hasSpace(int resultBytes) {
     return usedBytes.get()
-        < MAX_NODE_BYTES - (resultBytes > MAX_SMALL_RESULT_BYTES ? RESERVED_BYTES : 0);
+        < limitBytes - (resultBytes > MAX_SMALL_RESULT_BYTES ? limitBytes / 3 : 0);
+  }
+
+  /** Returns the size at which a thread encodes its decoded results. */
+  long getMaxDecodedBytes() {
+    return limitBytes / 16;
   }
 
   void acquireBytes(int byteCount) {

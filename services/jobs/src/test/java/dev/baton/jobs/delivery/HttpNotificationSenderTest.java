@@ -105,6 +105,17 @@ class HttpNotificationSenderTest {
   }
 
   @Test
+  void keepsQueryStringOfAlertmanagerBaseUrl() {
+    sendNotification(
+        true,
+        Recipient.Protocol.ALERTMANAGER,
+        "hook.test",
+        "/prefix?tenant=a%20b",
+        Notification.Status.FIRING);
+    assertThat(received.getFirst().path()).isEqualTo("/prefix/api/v2/alerts?tenant=a%20b");
+  }
+
+  @Test
   void checksAddressOfEachConnection() {
     for (String host : List.of("hook.test", "127.0.0.1")) {
       assertThatThrownBy(() ->
@@ -159,7 +170,8 @@ class HttpNotificationSenderTest {
         new HttpNotificationSender(
             new AddressGuard(
                 isLoopbackAllowed ? List.of("127.0.0.0/8") : List.of(),
-                _ -> new InetAddress[] {InetAddress.getLoopbackAddress()}))) {
+                _ -> new InetAddress[] {InetAddress.getLoopbackAddress()}),
+            1)) {
       Futures.awaitResult(sender.sendNotification(new Notification(incident, 0, status, 120)));
     }
   }

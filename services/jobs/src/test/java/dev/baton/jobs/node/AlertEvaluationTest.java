@@ -109,7 +109,7 @@ class AlertEvaluationTest {
   @Test
   void retriesInOrderAndResolvesDeletedRule() {
     cluster.recipientReply =
-        () -> CompletableFuture.failedFuture(new UnavailableException("status 503"));
+        _ -> CompletableFuture.failedFuture(new UnavailableException("status 503"));
     putTrigger("{\"op\": \"COUNT\"}", ">", 0, 3600);
     cluster.sendEvents(0, 1, 200);
     simulation.advanceTime(10_000);
@@ -118,7 +118,7 @@ class AlertEvaluationTest {
     assertThat(cluster.received).hasSizeBetween(5, 20);
     assertThat(cluster.listNotifications("rule")).containsExactly(FIRING);
     SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);
-    cluster.recipientReply = () -> CompletableFuture.completedFuture(null);
+    cluster.recipientReply = _ -> CompletableFuture.completedFuture(null);
     cluster.received.clear();
     simulation.advanceTime(120_000);
     assertThat(cluster.received).extracting(Notification::status).containsExactly(FIRING, RESOLVED);
@@ -168,8 +168,9 @@ class AlertEvaluationTest {
     assertThat(readStatus().triggered()).containsExactly(true, false);
     cluster.sendEvents(1, 20, 500);
     simulation.advanceTime(15_000);
-    assertThat(readStatus())
-        .isEqualTo(new RuleStatus(readStatus().rule(), true, 1000, 970, 0.7, List.of(true, true)));
+    assertThat(readStatus().withoutDetail())
+        .isEqualTo(
+            new RuleStatus(readStatus().rule(), true, 1000, 970, 0.7, List.of(true, true), null));
     simulation.advanceTime(130_000);
     assertThat(readStatus().triggered()).containsExactly(false, false);
 

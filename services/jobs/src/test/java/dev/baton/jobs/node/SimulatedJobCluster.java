@@ -3,6 +3,7 @@ package dev.baton.jobs.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.delivery.NotificationSender;
@@ -23,6 +24,8 @@ import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeCondition;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,19 +37,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Production job nodes in virtual time, for one environment on two partitions. The log is trimmed
- * as early as is allowed.
+ * Production job nodes in virtual time, for environments that share two partitions. The log is
+ * trimmed as early as is allowed.
  */
 final class SimulatedJobCluster {
   static final List<String> NODE_NAMES = List.of("job-1", "job-2", "job-3");
   static final List<Integer> DATA_PARTITIONS = List.of(0, 1);
   static final List<Integer> ALL_PARTITIONS = List.of(0, 1, 2);
   static final int SYSTEM_PARTITION = 2;
-  private static final int ENVIRONMENT_ID = 7;
+  static final int ENVIRONMENT_ID = 7;
   private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, 1, "blue");
 
   final SimulatedNetwork network;
@@ -56,17 +59,34 @@ final class SimulatedJobCluster {
   /** Every request that reached a recipient, repeats included. */
   final List<Notification> received = new ArrayList<>();
 
-  Supplier<CompletableFuture<Void>> recipientReply = () -> CompletableFuture.completedFuture(null);
+  Function<Notification, CompletableFuture<Void>> recipientReply =
+      _ -> CompletableFuture.completedFuture(null);
   long minReadDelayMs;
+  final SimulatedMetadata metadata;
+
+  /** The feature level that each node knows. */
+  final Map<String, Integer> featureLevels = new HashMap<>();
+
+  final Map<String, MeterRegistry> meters = new HashMap<>();
+  private final Function<String, JobLimits> limitsByNode;
+  private final Map<String, SimulatedProcess> deferredLoops = new HashMap<>();
 
   private final Simulation simulation;
-  private final SimulatedMetadata metadata;
+
   private final Map<String, SimulatedProcess> processes = new HashMap<>();
   private final Map<String, JobNode> nodes = new HashMap<>();
-  private final Map<String, Rule> rules = new TreeMap<>();
+  private final Map<Integer, Map<String, Rule>> rulesByEnvironmentId = new TreeMap<>();
+  private final Map<String, Integer> environmentIdsByRuleId = new HashMap<>();
   private long revision;
 
   SimulatedJobCluster(Simulation simulation) {
+    this(simulation, FeatureGate.SUPPORTED_LEVEL, _ -> JobLimits.ofHeap(768 << 20));
+  }
+
+  SimulatedJobCluster(
+      Simulation simulation, int featureLevel, Function<String, JobLimits> limitsByNode) {
+    this.limitsByNode = limitsByNode;
+    NODE_NAMES.forEach(name -> featureLevels.put(name, featureLevel));
     this.simulation = simulation;
     network = new SimulatedNetwork(simulation);
     metadata = new SimulatedMetadata(network);
@@ -84,6 +104,9 @@ final class SimulatedJobCluster {
   void restartNode(String name) {
     SimulatedProcess process = new SimulatedProcess(simulation, name);
     Optional.ofNullable(processes.put(name, process)).ifPresent(SimulatedProcess::crash);
+    SimulatedProcess deferredLoop = new SimulatedProcess(simulation, name);
+    Optional.ofNullable(deferredLoops.put(name, deferredLoop)).ifPresent(SimulatedProcess::crash);
+    meters.put(name, new SimpleMeterRegistry());
     MetadataStore client = metadata.connect(process);
     NotificationSender sender =
         notification ->
@@ -93,7 +116,7 @@ final class SimulatedJobCluster {
                 4_000,
                 () -> {
                   received.add(notification);
-                  return recipientReply.get();
+                  return recipientReply.apply(notification);
                 });
     nodes.put(
         name,
@@ -101,8 +124,12 @@ final class SimulatedJobCluster {
             new JobContext(
                 name,
                 SETTINGS,
+                () -> featureLevels.get(name),
+                limitsByNode.apply(name),
                 process,
                 List.of(process),
+                List.of(deferredLoop),
+                process,
                 simulation.random().split(),
                 new RemoteLog(
                     process, logServer, network, log, this::getTrimmedEnd, () -> minReadDelayMs),
@@ -110,7 +137,7 @@ final class SimulatedJobCluster {
                 client.watchTable(Tables.PLACEMENTS).join(),
                 client.watchTable(RuleGroup.TABLE).join(),
                 sender,
-                new SimpleMeterRegistry())));
+                meters.get(name))));
   }
 
   void assignPartition(int partition, String nodeName) {
@@ -122,20 +149,43 @@ final class SimulatedJobCluster {
             _ -> new Placement(partition, List.of(), List.of(), List.of(nodeName)));
   }
 
+  /** Occupies every node's loop for deferred ranges, as a costly batch does. */
+  void blockDeferredLoops(long durationMs) {
+    deferredLoops.values().forEach(loop -> loop.pause(durationMs));
+  }
+
   void putRule(String id, Class<? extends RuleSpec> type, String json) {
-    rules.put(id, new Rule(id, revision + 1, "api", Json.parse(json.getBytes(UTF_8), type)));
-    storeRules();
+    putRule(ENVIRONMENT_ID, id, type, json);
+  }
+
+  /** {@code id} is unique among all environments. */
+  void putRule(int environmentId, String id, Class<? extends RuleSpec> type, String json) {
+    environmentIdsByRuleId.put(id, environmentId);
+    getSiblingRules(id)
+        .put(id, new Rule(id, revision + 1, "api", Json.parse(json.getBytes(UTF_8), type)));
+    storeRules(environmentId);
   }
 
   void deleteRule(String id) {
-    rules.remove(id);
-    storeRules();
+    getSiblingRules(id).remove(id);
+    storeRules(environmentIdsByRuleId.get(id));
   }
 
   void sendEvents(int partition, List<TestEvents.Request> requests) {
+    sendEvents(ENVIRONMENT_ID, partition, requests);
+  }
+
+  void sendEvents(int environmentId, int partition, List<TestEvents.Request> requests) {
     log.appendBatch(
-            partition, TestEvents.createBatch(simulation.random(), ENVIRONMENT_ID, requests), 0)
+            partition, TestEvents.createBatch(simulation.random(), environmentId, requests), 0)
         .join();
+  }
+
+  List<String> listConditions() {
+    return nodes.values().stream()
+        .flatMap(node -> node.listConditions().stream())
+        .map(NodeCondition::message)
+        .toList();
   }
 
   void sendEvents(int partition, int eventCount, int status) {
@@ -145,7 +195,11 @@ final class SimulatedJobCluster {
   /** Returns nothing if the node is down, paused or stale. */
   Optional<RuleStatus> readStatus(String nodeName, String ruleId) {
     CompletableFuture<RuleStatus.Reply> reply =
-        nodes.get(nodeName).readStatuses(new RuleStatus.Request(ENVIRONMENT_ID, List.of(ruleId)));
+        nodes
+            .get(nodeName)
+            .readStatuses(
+                new RuleStatus.Request(
+                    environmentIdsByRuleId.getOrDefault(ruleId, ENVIRONMENT_ID), List.of(ruleId)));
     simulation.advanceTime(0);
     return Optional.ofNullable(reply.exceptionally(_ -> null).getNow(null))
         .map(answer -> answer.statuses().get(ruleId));
@@ -163,7 +217,8 @@ final class SimulatedJobCluster {
                     readStatus("job-1", ruleId)
                         .filter(status ->
                             status.active()
-                                && status.rule().revision() == rules.get(ruleId).revision())
+                                && status.rule().revision()
+                                    == getSiblingRules(ruleId).get(ruleId).revision())
                         .isPresent()))
         .as("rule %s is active", ruleId)
         .isTrue();
@@ -191,11 +246,21 @@ final class SimulatedJobCluster {
         .toList();
   }
 
-  private void storeRules() {
+  private Map<String, Rule> getSiblingRules(String ruleId) {
+    return rulesByEnvironmentId.computeIfAbsent(
+        environmentIdsByRuleId.get(ruleId), _ -> new TreeMap<>());
+  }
+
+  private void storeRules(int environmentId) {
     RuleGroup group =
         new RuleGroup(
-            ENVIRONMENT_ID, "prod", DATA_PARTITIONS, 0, ++revision, List.copyOf(rules.values()));
-    metadata.store().updateEntry(RuleGroup.TABLE, "group", _ -> group);
+            environmentId,
+            "environment-" + environmentId,
+            DATA_PARTITIONS,
+            0,
+            ++revision,
+            List.copyOf(rulesByEnvironmentId.get(environmentId).values()));
+    metadata.store().updateEntry(RuleGroup.TABLE, group.key(), _ -> group);
   }
 
   private Position getTrimmedEnd(int partition) {

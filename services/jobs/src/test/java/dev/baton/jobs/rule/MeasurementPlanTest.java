@@ -51,7 +51,8 @@ class MeasurementPlanTest {
                   Block.open(TestEvents.createBatch(random, 1, requests).payload()),
                   25,
                   new RowSelection(),
-                  tallies);
+                  tallies,
+                  _ -> {});
 
           measurements.forEach((number, measurement) ->
               checkTally(

@@ -17,7 +17,6 @@ import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowSelection;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,8 +37,6 @@ class StateLimitsTest {
           new Measurement.Selection("api", List.of(), FilterCombination.AND),
           null,
           new Calculation(CalculationOperator.P50, "duration_ms"));
-  private static final Incident.Source SOURCE =
-      new Incident.Source("prod", "api", "rule", "name", 0);
 
   private final Random random = new Random(1);
 
@@ -51,9 +49,9 @@ class StateLimitsTest {
           measureValues(
               DoubleStream.concat(generateAllMagnitudes(), DoubleStream.of(700, 800, 900)),
               sampleRate);
-      sum.merge(tally);
+      sum.addTally(tally.toTally());
       for (PartialAggregate checked : List.of(tally, sum)) {
-        assertThat(Varints.writeBytes(checked::writeTo).length)
+        assertThat(Varints.writeBytes(checked.toTally()::writeTo).length)
             .isLessThan(MEDIAN.estimateSketchBytes());
         assertThat(computeMedian(checked)).isBetween(792.0, 808.0);
       }
@@ -65,7 +63,8 @@ class StateLimitsTest {
     PartialAggregate tally =
         measureValues(
             random.doubles(100_000, -40, 60).map(exponent -> Math.pow(2, exponent)), 1_000_000_000);
-    assertThat(Varints.writeBytes(tally::writeTo).length).isLessThan(MEDIAN.estimateSketchBytes());
+    assertThat(Varints.writeBytes(tally.toTally()::writeTo).length)
+        .isLessThan(MEDIAN.estimateSketchBytes());
   }
 
   @ParameterizedTest
@@ -84,31 +83,23 @@ class StateLimitsTest {
   @Test
   void delayedAlertSkipsEvaluationsWhoseBucketsExceedTheLimit() {
     PartialAggregate tally = measureValues(generateAllMagnitudes(), 1);
-    List<Long> eventCounts = new ArrayList<>();
-    AlertPolicy policy =
-        new AlertPolicy(
-            "",
-            20,
-            1,
-            List.of(),
-            (window, _, _) -> {
-              eventCounts.add(window.eventCount());
-              return Optional.empty();
-            });
+    AlertPolicy policy = new AlertPolicy("", 20, 1, List.of(), (_, _, _) -> Optional.empty());
     AlertState alert =
-        new AlertState(SOURCE, policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
+        new AlertState(policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
     AlertState.Snapshot snapshot = alert.toSnapshot();
     for (int second = 0; second < 100; second++) {
-      alert.addTally(second, tally, second);
-      AlertState restored = new AlertState(SOURCE, policy, MEDIAN, new Outbox(), snapshot);
-      restored.addTally(second, tally, second);
+      alert.addTally(second, tally.toTally(), second);
+      AlertState restored = new AlertState(policy, MEDIAN, new Outbox(), snapshot);
+      restored.addTally(second, tally.toTally(), second);
       snapshot = restored.toSnapshot();
     }
     assertThat(alert.toSnapshot().window().length)
         .isEqualTo(snapshot.window().length)
         .isLessThan(420 << 10);
     assertThat(alert.toSnapshot().evaluatedSecond()).isEqualTo(snapshot.evaluatedSecond());
-    alert.evaluateAlert(0, 100, 100, () -> tally);
+    LongStream eventCounts =
+        LongStream.rangeClosed(alert.evaluatedSecond() + 1, 100)
+            .map(second -> alert.window().sumRange(second).eventCount());
     assertThat(eventCounts).hasSizeGreaterThan(3).containsOnly(20 * tally.eventCount());
   }
 
@@ -133,7 +124,9 @@ class StateLimitsTest {
 
     outbox.listAll().forEach(sent -> outbox.removeNotification(sent.channel(), sent.id()));
     outbox.addNotifications(createNotifications("prod", 3_000));
-    assertThat(outbox.listDeliverable()).hasSize(1).isEqualTo(outbox.listAll());
+    assertThat(outbox.listDeliverable("prod").values())
+        .hasSize(1)
+        .containsExactlyElementsOf(outbox.listAll());
   }
 
   private static List<Notification> createNotifications(String environment, int second) {
@@ -169,7 +162,7 @@ class StateLimitsTest {
                 .toList());
     PartialAggregate[] tallies = new PartialAggregate[1];
     new MeasurementPlan(new TreeMap<>(Map.of(1L, MEDIAN)))
-        .measureBlock(Block.open(batch.payload()), 1, new RowSelection(), tallies);
+        .measureBlock(Block.open(batch.payload()), 1, new RowSelection(), tallies, _ -> {});
     return tallies[0];
   }
 

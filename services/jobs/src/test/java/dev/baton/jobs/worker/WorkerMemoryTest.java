@@ -7,6 +7,7 @@ import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Tally;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.Watermark;
@@ -17,7 +18,6 @@ import dev.baton.log.simulation.Simulation;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.FilterCombination;
-import dev.baton.scan.RowSelection;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -50,7 +50,7 @@ class WorkerMemoryTest {
           new Calculation(CalculationOperator.P50, "duration_ms"));
   private final Map<Integer, MeasurementPlan> plans =
       Map.of(LARGE_ENVIRONMENT, createPlan(TRIGGER_COUNT), SMALL_ENVIRONMENT, createPlan(1));
-  private final ResultBudget budget = new ResultBudget();
+  private final ResultBudget budget = new ResultBudget(48 << 20);
   private final Map<PartitionWorker, CountedPrefix> prefixes = new LinkedHashMap<>();
   private final long[] tallyEventCounts = new long[PARTITION_COUNT + 1];
 
@@ -121,18 +121,15 @@ class WorkerMemoryTest {
   }
 
   private void startWorkers() {
-    RowSelection rows = new RowSelection();
+    WorkerThread thread = new WorkerThread(process);
     for (int partition = 0; partition <= SMALL_PARTITION; partition++) {
       prefixes.put(
           new PartitionWorker(
               partition,
               process,
               log,
-              new DeltaAccumulator(plans, rows, budget),
-              simulation.random().split(),
-              failure -> {
-                throw new AssertionError(failure);
-              }),
+              new BatchCounter(plans, thread, budget, Long.MAX_VALUE),
+              simulation.random().split()),
           CountedPrefix.createEmpty(Checkpoint.START));
     }
   }
@@ -171,7 +168,7 @@ class WorkerMemoryTest {
     while (!input.isAtEnd()) {
       var _ = input.readInt64();
       var _ = input.readInt64();
-      sum.mergeFrom(input);
+      sum.addTally(Tally.readFrom(input));
     }
     return sum.eventCount();
   }

@@ -1,0 +1,46 @@
+package dev.baton.jobs.api;
+
+import dev.baton.common.Json;
+import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.state.RuleCosts;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** A limit on the rules of one environment. Each of its groups has an equal share. */
+record RuleLimit(long maxCost, String description, ToLongFunction<Rule> cost) {
+  private static final List<RuleLimit> ALL =
+      List.of(
+          // One sketch is included, so that this also bounds the results for one second.
+          new RuleLimit(
+              3 << 20,
+              "3072 KiB",
+              rule ->
+                  (long) Json.toBytes(rule).length
+                      + rule.spec().toMeasurement(rule.dataset()).estimateSketchBytes()),
+          new RuleLimit(16_384, "16384 filters", RuleCosts::countFilters),
+          new RuleLimit(
+              8_192L * 3_600,
+              "8192 weighted evaluations per second",
+              RuleCosts::countWeightedEvaluations),
+          new RuleLimit(128 << 20, "128 MiB of windows", RuleCosts::estimateMaxWindowBytes));
+
+  /**
+   * Returns a limit that a change of a group's rules exceeds. Rules from before a limit existed may
+   * stay above it, and be edited, as long as their cost does not rise.
+   */
+  static Optional<RuleLimit> findExceeded(List<Rule> previous, List<Rule> next) {
+    return ALL.stream()
+        .filter(limit -> {
+          long nextCost = limit.sumCosts(next);
+          return nextCost > limit.maxCost / RuleGroup.GROUP_COUNT
+              && nextCost > limit.sumCosts(previous);
+        })
+        .findFirst();
+  }
+
+  private long sumCosts(List<Rule> rules) {
+    return rules.stream().mapToLong(cost).sum();
+  }
+}

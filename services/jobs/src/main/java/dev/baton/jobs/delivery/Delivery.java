@@ -1,0 +1,47 @@
+package dev.baton.jobs.delivery;
+
+import dev.baton.jobs.state.Notification;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts to send one notification. */
+final class Delivery {
+  final String channel;
+  final Notification notification;
+
+  /**
+   * Repeats what Alertmanager has already received. It is not in the outbox, and has one attempt.
+   */
+  final boolean isRefresh;
+
+  final long startMs;
+  long nextAttemptMs;
+  int attemptCount;
+  boolean isFinished;
+  private @Nullable String server;
+
+  Delivery(String channel, Notification notification, boolean isRefresh, long startMs) {
+    this.channel = channel;
+    this.notification = notification;
+    this.isRefresh = isRefresh;
+    this.startMs = startMs;
+    nextAttemptMs = startMs;
+  }
+
+  boolean isRepeat() {
+    return isRefresh || attemptCount > 0;
+  }
+
+  String getTarget() {
+    return notification.recipient().target();
+  }
+
+  /** Returns the target's host and port. */
+  String getServer() {
+    if (server == null) {
+      URI url = URI.create(getTarget());
+      server = url.getHost() + ":" + url.getPort();
+    }
+    return server;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.baton.jobs.delivery;
+
+import dev.baton.jobs.state.Notification;
+import dev.baton.jobs.state.Outbox;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One environment's deliveries, and its requests in flight. Not thread-safe. */
+final class DeliveryQueue {
+  private static final int MAX_REQUESTS_PER_TARGET = 16;
+
+  // The requests in flight may be the node's free requests divided by these. A server that hangs
+  // thus leaves some for the environment's others, and repeats leave most for first attempts.
+  private static final int ENVIRONMENT_DIVISOR = 4;
+  private static final int SERVER_DIVISOR = 6;
+  private static final int REPEAT_DIVISOR = 8;
+
+  private final Map<String, Delivery> refreshes = new LinkedHashMap<>();
+  private final Set<String> busyChannels = new HashSet<>();
+
+  /** The requests in flight, by target and by server. */
+  private final Map<String, Integer> requestCounts = new HashMap<>();
+
+  private Map<String, Delivery> deliveries = Map.of();
+  private long outboxVersion;
+
+  /** Follows the notifications of {@code environment} in {@code outbox}. */
+  void updateDeliveries(Outbox outbox, String environment, long nowMs) {
+    if (outboxVersion == outbox.getVersion(environment)) {
+      return;
+    }
+    outboxVersion = outbox.getVersion(environment);
+    Map<String, Delivery> current = new LinkedHashMap<>();
+    outbox
+        .listDeliverable(environment)
+        .forEach((channel, notification) -> {
+          Delivery delivery = deliveries.get(channel);
+          if (delivery == null || !delivery.notification.equals(notification)) {
+            delivery = new Delivery(channel, notification, false, nowMs);
+            refreshes.remove(channel);
+          }
+          current.put(channel, delivery);
+        });
+    deliveries = current;
+  }
+
+  void scheduleRefresh(Notification notification, long dueMs) {
+    String channel = notification.channel();
+    Delivery pending = refreshes.get(channel);
+    if (pending == null || !pending.notification.equals(notification)) {
+      refreshes.put(channel, new Delivery(channel, notification, true, dueMs));
+    }
+  }
+
+  /**
+   * Returns the attempts that are due: first attempts first, and then the longest overdue. It drops
+   * the due refreshes that are no longer current.
+   */
+  List<Delivery> listDue(long nowMs, Predicate<Notification> isCurrent) {
+    refreshes
+        .values()
+        .removeIf(refresh ->
+            refresh.nextAttemptMs <= nowMs
+                && (deliveries.containsKey(refresh.channel)
+                    || !isCurrent.test(refresh.notification)));
+    return Stream.concat(deliveries.values().stream(), refreshes.values().stream())
+        .filter(delivery ->
+            delivery.nextAttemptMs <= nowMs
+                && !delivery.isFinished
+                && !busyChannels.contains(delivery.channel))
+        .sorted(
+            Comparator.comparing(Delivery::isRepeat)
+                .thenComparingLong(delivery -> delivery.nextAttemptMs))
+        .toList();
+  }
+
+  Stream<Delivery> streamFinished() {
+    return deliveries.values().stream().filter(delivery -> delivery.isFinished);
+  }
+
+  /**
+   * Takes a request for {@code delivery}, if it is the environment's only one or within its share
+   * of {@code freeCount}.
+   */
+  boolean tryAcquireRequest(Delivery delivery, int freeCount) {
+    int availableCount = delivery.isRepeat() ? freeCount / REPEAT_DIVISOR : freeCount;
+    if (!busyChannels.isEmpty()
+        && (busyChannels.size() * ENVIRONMENT_DIVISOR >= availableCount
+            || requestCounts.getOrDefault(delivery.getTarget(), 0) >= MAX_REQUESTS_PER_TARGET
+            || requestCounts.getOrDefault(delivery.getServer(), 0) * SERVER_DIVISOR
+                >= availableCount)) {
+      return false;
+    }
+    busyChannels.add(delivery.channel);
+    refreshes.remove(delivery.channel);
+    addRequests(delivery, 1);
+    return true;
+  }
+
+  void releaseRequest(Delivery delivery) {
+    busyChannels.remove(delivery.channel);
+    addRequests(delivery, -1);
+  }
+
+  boolean isEmpty() {
+    return deliveries.isEmpty() && refreshes.isEmpty() && busyChannels.isEmpty();
+  }
+
+  private void addRequests(Delivery delivery, int count) {
+    for (String key : List.of(delivery.getTarget(), delivery.getServer())) {
+      requestCounts.merge(key, count, Integer::sum);
+      requestCounts.remove(key, 0);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.baton.jobs.node;
+
+import dev.baton.common.RepeatedStep;
+import dev.baton.jobs.state.Evaluation;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.RuleEvaluator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Evaluates this node's environments on the worker threads, and logs the outcomes. An environment
+ * belongs to the owner of one of its partitions. Confined to the node's loop.
+ */
+final class EvaluationPool {
+  private final JobContext context;
+  private final StateFollower follower;
+  private final FairScheduler scheduler;
+  private final RepeatedStep appendStep;
+
+  /** The environments whose evaluations are running or not yet logged. */
+  private final Set<Integer> busyEnvironmentIds = new HashSet<>();
+
+  private final Map<Integer, List<Evaluation>> finishedByEnvironmentId = new LinkedHashMap<>();
+
+  EvaluationPool(JobContext context, StateFollower follower) {
+    this.context = context;
+    this.follower = follower;
+    scheduler = new FairScheduler(context.workerLoops());
+    appendStep = new RepeatedStep(context.loop(), "log evaluations", this::appendEvaluations);
+  }
+
+  void runDueSteps() {
+    if (follower.state().isUpgraded()) {
+      follower
+          .state()
+          .createEvaluators((id, partitions) ->
+              !busyEnvironmentIds.contains(id)
+                  && context.isOwner(partitions.get(id % partitions.size())))
+          .forEach(this::startEvaluations);
+      appendStep.runIfDue(0);
+    }
+  }
+
+  private void startEvaluations(int environmentId, List<RuleEvaluator> evaluators) {
+    busyEnvironmentIds.add(environmentId);
+    AtomicInteger runningCount = new AtomicInteger(evaluators.size());
+    Runnable onFinished =
+        () -> {
+          if (runningCount.decrementAndGet() == 0) {
+            List<Evaluation> evaluations =
+                evaluators.stream().map(RuleEvaluator::toEvaluation).toList();
+            context.loop().execute(() -> finishedByEnvironmentId.put(environmentId, evaluations));
+          }
+        };
+    evaluators.forEach(
+        evaluator -> scheduler.submitTask(environmentId, evaluator::evaluateNext, onFinished));
+  }
+
+  /** After a failure the rules are still due, and so are evaluated again. */
+  private CompletableFuture<?> appendEvaluations() {
+    if (finishedByEnvironmentId.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Set<Integer> environmentIds = Set.copyOf(finishedByEnvironmentId.keySet());
+    List<Evaluation> evaluations =
+        finishedByEnvironmentId.values().stream().flatMap(List::stream).toList();
+    finishedByEnvironmentId.clear();
+    context.meters().counter("baton.jobs.evaluations").increment(evaluations.size());
+    return context
+        .appendRecord(new JobRecord.Evaluations(evaluations), follower)
+        .whenCompleteAsync((_, _) -> busyEnvironmentIds.removeAll(environmentIds), context.loop());
+  }
+}

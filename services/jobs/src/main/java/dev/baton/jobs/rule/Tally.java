@@ -1,0 +1,30 @@
+package dev.baton.jobs.rule;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+
+/**
+ * An encoded {@link PartialAggregate}. Immutable.
+ *
+ * @param aggregate empty if the counters are the whole result
+ */
+public record Tally(
+    long eventCount, long goodCount, long eventWeight, long goodWeight, byte[] aggregate) {
+  public static Tally readFrom(CodedInputStream input) throws IOException {
+    return new Tally(
+        input.readInt64(),
+        input.readInt64(),
+        input.readInt64(),
+        input.readInt64(),
+        input.readByteArray());
+  }
+
+  public void writeTo(CodedOutputStream output) throws IOException {
+    output.writeInt64NoTag(eventCount);
+    output.writeInt64NoTag(goodCount);
+    output.writeInt64NoTag(eventWeight);
+    output.writeInt64NoTag(goodWeight);
+    output.writeByteArrayNoTag(aggregate);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.baton.jobs.state;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.baton.jobs.rule.Measurement;
+import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Tally;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Tallies in the order of their start seconds. The counters are stored as prefix sums, so the sum
+ * of any run of buckets is one subtraction. Aggregates stay encoded, because a decoded sketch takes
+ * up to eight times the memory. Not thread-safe.
+ */
+final class Buckets {
+  /** The memory of a bucket, without its aggregate. */
+  static final int BUCKET_BYTES = 44;
+
+  private static final int COUNTER_COUNT = 4;
+  private static final byte[] NO_AGGREGATE = new byte[0];
+
+  private final Measurement measurement;
+  private long[] startSeconds = new long[0];
+  private byte[][] aggregates = new byte[0][];
+
+  /** For each index up to and including {@link #end}, the counters of all buckets before it. */
+  private long[] prefixSums = new long[COUNTER_COUNT];
+
+  private int first;
+  private int end;
+  private long aggregateBytes;
+
+  Buckets(Measurement measurement) {
+    this.measurement = measurement;
+  }
+
+  void addTally(long startSecond, Tally tally) {
+    int index = findIndex(startSecond);
+    if (index == end || startSeconds[index] != startSecond) {
+      index = insertBucket(startSecond);
+    }
+    for (int later = index + 1; later <= end; later++) {
+      prefixSums[later * COUNTER_COUNT] += tally.eventCount();
+      prefixSums[later * COUNTER_COUNT + 1] += tally.goodCount();
+      prefixSums[later * COUNTER_COUNT + 2] += tally.eventWeight();
+      prefixSums[later * COUNTER_COUNT + 3] += tally.goodWeight();
+    }
+    if (aggregates[index].length > 0) {
+      PartialAggregate merged = new PartialAggregate(measurement);
+      merged.mergeAggregate(aggregates[index]);
+      merged.mergeAggregate(tally.aggregate());
+      setAggregate(index, merged.toTally().aggregate());
+    } else if (tally.aggregate().length > 0) {
+      setAggregate(index, tally.aggregate());
+    }
+  }
+
+  /**
+   * Returns the counters of the buckets that start from {@code fromSecond} and before {@code
+   * toSecond}.
+   */
+  Tally sumCounters(long fromSecond, long toSecond) {
+    return subtractPrefixes(findIndex(fromSecond), findIndex(toSecond), NO_AGGREGATE);
+  }
+
+  /** Returns the encoded aggregates of the same buckets. */
+  List<byte[]> listAggregates(long fromSecond, long toSecond) {
+    return aggregateBytes == 0
+        ? List.of()
+        : Arrays.asList(Arrays.copyOfRange(aggregates, findIndex(fromSecond), findIndex(toSecond)));
+  }
+
+  /** Writes each bucket's tally after the second to which {@code toSecond} maps its start. */
+  void writeTo(CodedOutputStream output, LongUnaryOperator toSecond) throws IOException {
+    for (int index = first; index < end; index++) {
+      output.writeInt64NoTag(toSecond.applyAsLong(startSeconds[index]));
+      subtractPrefixes(index, index + 1, aggregates[index]).writeTo(output);
+    }
+  }
+
+  /**
+   * Returns the start of the latest bucket whose aggregate, with all later ones, exceeds {@code
+   * maxBytes}.
+   */
+  OptionalLong findExcessBucket(long maxBytes) {
+    OptionalLong startSecond = OptionalLong.empty();
+    long byteCount = aggregateBytes;
+    for (int index = first; byteCount > maxBytes; index++) {
+      startSecond = OptionalLong.of(startSeconds[index]);
+      byteCount -= aggregates[index].length;
+    }
+    return startSecond;
+  }
+
+  boolean endsWith(long startSecond) {
+    return first < end && startSeconds[end - 1] == startSecond;
+  }
+
+  void removeBefore(long startSecond) {
+    while (first < end && startSeconds[first] < startSecond) {
+      setAggregate(first++, NO_AGGREGATE);
+    }
+  }
+
+  long estimateBytes() {
+    return (long) startSeconds.length * BUCKET_BYTES
+        + (aggregateBytes == 0 ? 0 : aggregateBytes + 20L * (end - first));
+  }
+
+  /** Returns the index of the first bucket that does not start before {@code second}. */
+  private int findIndex(long second) {
+    int found = Arrays.binarySearch(startSeconds, first, end, second);
+    return found < 0 ? -found - 1 : found;
+  }
+
+  private int insertBucket(long startSecond) {
+    if (end == startSeconds.length) {
+      int newEnd = end + 1 + (end - first) / 4;
+      startSeconds = Arrays.copyOfRange(startSeconds, first, newEnd);
+      aggregates = Arrays.copyOfRange(aggregates, first, newEnd);
+      prefixSums =
+          Arrays.copyOfRange(prefixSums, first * COUNTER_COUNT, (newEnd + 1) * COUNTER_COUNT);
+      end -= first;
+      first = 0;
+    }
+    int index = findIndex(startSecond);
+    int laterCount = end++ - index;
+    System.arraycopy(startSeconds, index, startSeconds, index + 1, laterCount);
+    System.arraycopy(aggregates, index, aggregates, index + 1, laterCount);
+    System.arraycopy(
+        prefixSums,
+        index * COUNTER_COUNT,
+        prefixSums,
+        (index + 1) * COUNTER_COUNT,
+        (laterCount + 1) * COUNTER_COUNT);
+    startSeconds[index] = startSecond;
+    aggregates[index] = NO_AGGREGATE;
+    return index;
+  }
+
+  private void setAggregate(int index, byte[] aggregate) {
+    aggregateBytes += aggregate.length - aggregates[index].length;
+    aggregates[index] = aggregate;
+  }
+
+  private Tally subtractPrefixes(int fromIndex, int toIndex, byte[] aggregate) {
+    int from = fromIndex * COUNTER_COUNT;
+    int to = toIndex * COUNTER_COUNT;
+    return new Tally(
+        prefixSums[to] - prefixSums[from],
+        prefixSums[to + 1] - prefixSums[from + 1],
+        prefixSums[to + 2] - prefixSums[from + 2],
+        prefixSums[to + 3] - prefixSums[from + 3],
+        aggregate);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.baton.jobs.state;
+
+import dev.baton.jobs.rule.AlertPolicy;
+import dev.baton.jobs.rule.BurnAlert;
+import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.SloSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the state with which a rule's next revision starts, and logs the notifications that the
+ * edit causes. The counts restart only if the measurement changes. An incident continues unless its
+ * alert is removed or disabled.
+ */
+final class RuleMigration {
+  /** The evidence that two burn alerts are the same one, strongest first. */
+  private static final List<Function<BurnAlert, Object>> IDENTITIES =
+      List.of(
+          alert -> alert,
+          alert ->
+              Arrays.asList(
+                  getTypeAndMinutes(alert), alert.budgetRateDecreaseThresholdPerMillion()),
+          RuleMigration::getTypeAndMinutes,
+          alert -> List.of(alert.alertType(), alert.recipients()),
+          BurnAlert::alertType);
+
+  /** The events from which a new window starts; see {@link AlertState.LateWindow}. */
+  private record History(Window window, @Nullable Window lateWindow) {}
+
+  private final RuleState current;
+  private final Rule next;
+  private final List<AlertPolicy> policies;
+  private final boolean keepsCounts;
+  private final long nowSecond;
+
+  RuleMigration(RuleState current, Rule next, long nowSecond) {
+    this.current = current;
+    this.next = next;
+    this.nowSecond = nowSecond;
+    policies = next.spec().listAlerts();
+    keepsCounts = current.measurement().equals(next.spec().toMeasurement(next.dataset()));
+  }
+
+  RuleState.Snapshot migrateState(LongSupplier nextMeasurementNumber) {
+    Map<Integer, AlertState> predecessors = matchAlerts();
+    for (AlertState alert : current.alerts()) {
+      if (next.spec().disabled() || !predecessors.containsValue(alert)) {
+        alert.resolveIncident(nowSecond);
+      }
+    }
+    List<AlertState.Snapshot> alerts =
+        IntStream.range(0, policies.size())
+            .mapToObj(index -> migrateAlert(predecessors.get(index), policies.get(index)))
+            .toList();
+    if (!keepsCounts) {
+      return RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), alerts);
+    }
+    Window period = current.period();
+    return new RuleState.Snapshot(
+        current.measurementNumber(),
+        computeActiveSecond(),
+        current.eventCount(),
+        period == null ? new byte[0] : period.toBytes(nowSecond),
+        alerts);
+  }
+
+  /**
+   * Migrates as release 0.1.0 does, whose nodes fold the same records while the state has version
+   * 1. It matches alerts by index, and forgets the window of a disabled trigger.
+   */
+  RuleState.Snapshot migrateVersion1State(LongSupplier nextMeasurementNumber) {
+    List<AlertState.Snapshot> alerts = new ArrayList<>();
+    for (int index = 0; index < current.alerts().size(); index++) {
+      AlertState alert = current.alerts().get(index);
+      boolean isKept =
+          index < policies.size() && !next.spec().disabled() && !current.rule().spec().disabled();
+      if (!isKept || !policies.get(index).recipients().equals(alert.policy().recipients())) {
+        alert.resolveIncident(nowSecond);
+      }
+      if (isKept) {
+        alerts.add(
+            alert.toSnapshot(
+                keepsCounts ? alert.window().toBytes() : new byte[0],
+                alert.evaluatedSecond(),
+                null));
+      }
+    }
+    return keepsCounts
+        ? new RuleState.Snapshot(
+            current.measurementNumber(),
+            RuleState.INACTIVE,
+            current.eventCount(),
+            current.toSnapshot(false).period(),
+            alerts)
+        : RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), alerts);
+  }
+
+  /** Returns, by index in the next revision, the alert that each one continues. */
+  private Map<Integer, AlertState> matchAlerts() {
+    if (!(current.rule().spec() instanceof SloSpec previous
+        && next.spec() instanceof SloSpec slo)) {
+      return Map.of(0, current.alerts().getFirst());
+    }
+    Map<Integer, AlertState> predecessors = new HashMap<>();
+    for (Function<BurnAlert, Object> identity : IDENTITIES) {
+      for (int from = 0; from < previous.burnAlerts().size(); from++) {
+        AlertState alert = current.alerts().get(from);
+        for (int to = 0; to < policies.size() && !predecessors.containsValue(alert); to++) {
+          if (identity
+              .apply(previous.burnAlerts().get(from))
+              .equals(identity.apply(slo.burnAlerts().get(to)))) {
+            predecessors.putIfAbsent(to, alert);
+          }
+        }
+      }
+    }
+    return predecessors;
+  }
+
+  private static Object getTypeAndMinutes(BurnAlert alert) {
+    return Arrays.asList(
+        alert.alertType(), alert.exhaustionMinutes(), alert.budgetRateWindowMinutes());
+  }
+
+  private AlertState.Snapshot migrateAlert(@Nullable AlertState predecessor, AlertPolicy policy) {
+    byte[] window = new byte[0];
+    AlertState.LateWindow lateWindow = null;
+    if (keepsCounts) {
+      History history = selectHistory(policy.rangeSeconds());
+      window = history.window().toBytes(current.activeSecond());
+      int bucketSeconds =
+          Window.computeBucketSeconds(
+              current.measurement(), policy.rangeSeconds(), policy.frequencySeconds());
+      if (history.lateWindow() != null || history.window().bucketSeconds() > bucketSeconds) {
+        lateWindow =
+            new AlertState.LateWindow(
+                Objects.requireNonNullElse(history.lateWindow(), history.window())
+                    .toBytes(nowSecond),
+                nowSecond + policy.rangeSeconds() + bucketSeconds);
+      }
+    }
+    if (predecessor == null) {
+      return new AlertState.Snapshot(window, nowSecond, null, lateWindow);
+    }
+    predecessor.replaceRecipients(policy.recipients(), nowSecond);
+    // An edit ends a suspension, unless the incomplete window would resolve an incident.
+    long maxSecond =
+        keepsCounts && predecessor.incident().isPresent()
+            ? Math.clamp(
+                predecessor.evaluatedSecond(), nowSecond, nowSecond + policy.rangeSeconds())
+            : nowSecond;
+    // Neither a higher frequency nor a late window, whose events may be at nowSecond, applies to
+    // the past.
+    long evaluatedSecond =
+        Math.max(
+            current.getDueSecondAfter(predecessor.evaluatedSecond()) - 1,
+            lateWindow == null ? 0 : nowSecond);
+    return predecessor.toSnapshot(window, Math.min(evaluatedSecond, maxSecond), lateWindow);
+  }
+
+  /** Returns the rule's shortest window that covers {@code rangeSeconds}, or else its longest. */
+  private History selectHistory(int rangeSeconds) {
+    List<History> histories =
+        Stream.concat(
+                current.alerts().stream()
+                    .map(alert -> new History(alert.window(), alert.lateWindow())),
+                Stream.ofNullable(current.period()).map(period -> new History(period, null)))
+            .sorted(Comparator.comparingInt(history -> history.window().rangeSeconds()))
+            .toList();
+    return histories.stream()
+        .filter(history -> history.window().rangeSeconds() >= rangeSeconds)
+        .findFirst()
+        .orElse(histories.getLast());
+  }
+
+  /** A longer range starts before what the old window retains, and so is partial. */
+  private long computeActiveSecond() {
+    if (!current.isActive() || current.period() != null) {
+      return current.activeSecond();
+    }
+    AlertState alert = current.alerts().getFirst();
+    return Math.max(
+        current.activeSecond(), alert.evaluatedSecond() - alert.policy().rangeSeconds());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.baton.jobs.worker;
+
+import dev.baton.common.Cancellable;
+import dev.baton.common.EventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.jobs.state.DeferredRange;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.log.LoggedBatch;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.ReadResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads the oldest deferred ranges of one key again, and counts them into one commit. Confined to
+ * {@code loop}, which it occupies.
+ */
+public final class DeferredWorker {
+  /** After this it ends at the next batch, so that other environments get the loop. */
+  private static final long TIME_SLICE_MS = 500;
+
+  private static final long READ_TIMEOUT_MS = 5_000;
+
+  private final EventLoop loop;
+  private final DeferredRange oldest;
+  private final Deque<DeferredRange> ranges;
+  private final DeltaAccumulator accumulator;
+  private final PartitionCursor cursor;
+  private final CompletableFuture<JobRecord> result = new CompletableFuture<>();
+  private final long endSequence;
+  private final long startMs;
+
+  private DeferredWorker(
+      EventLoop loop,
+      PartitionedLog log,
+      List<DeferredRange> ranges,
+      DeltaAccumulator accumulator) {
+    this.loop = loop;
+    this.ranges = new ArrayDeque<>(ranges);
+    this.accumulator = accumulator;
+    oldest = ranges.getFirst();
+    endSequence = ranges.getLast().endSequence();
+    cursor = log.openCursor(oldest.key().partition(), oldest.start().checkpoint());
+    startMs = loop.monotonicMs();
+  }
+
+  /**
+   * Completes with the commit of a non-empty prefix of {@code ranges}. Callable from any thread.
+   */
+  public static CompletableFuture<JobRecord> countRanges(
+      EventLoop loop,
+      PartitionedLog log,
+      List<DeferredRange> ranges,
+      DeltaAccumulator accumulator) {
+    DeferredWorker worker = new DeferredWorker(loop, log, ranges, accumulator);
+    loop.execute(worker::readNext);
+    return worker.result.whenComplete((_, _) -> worker.cursor.close());
+  }
+
+  private void readNext() {
+    Cancellable timeout =
+        loop.schedule(
+            READ_TIMEOUT_MS,
+            () ->
+                result.completeExceptionally(
+                    new UnavailableException(
+                        "the log did not answer within " + READ_TIMEOUT_MS + " ms")));
+    loop.onCompletion(
+        cursor.readNext(),
+        read -> {
+          timeout.cancel();
+          try {
+            if (!result.isDone()) {
+              applyRead(read);
+            }
+          } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        },
+        result::completeExceptionally);
+  }
+
+  private void applyRead(ReadResult read) {
+    for (LoggedBatch logged : read.batches()) {
+      while (!ranges.isEmpty() && ranges.getFirst().endSequence() <= logged.firstSequence()) {
+        ranges.removeFirst();
+      }
+      DeferredRange range = ranges.peekFirst();
+      if (range != null
+          && range.firstSequence() <= logged.firstSequence()
+          && logged.batch().environmentId() == range.key().environmentId()) {
+        accumulator.addBatch(logged, range.horizon().ruleSetVersion(), (_, _) -> true);
+        if (accumulator.isFull() || loop.monotonicMs() - startMs >= TIME_SLICE_MS) {
+          completeAt(logged.firstSequence() + logged.batch().eventCount());
+          return;
+        }
+      }
+    }
+    if (read.checkpoint().sequence() >= endSequence) {
+      completeAt(endSequence);
+    } else {
+      readNext();
+    }
+  }
+
+  private void completeAt(long sequence) {
+    result.complete(
+        new JobRecord.DeferredCommit(
+            oldest.key(), oldest.firstSequence(), sequence, accumulator.drainDeltas()));
+  }
+}
