@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import dev.baton.common.FeatureGate;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.JobCodec;
 import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.EpochBoundary;
+import dev.baton.log.LoggedBatch;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +53,61 @@ class JobSimulationTest {
   @Test
   void countsExactlyAndNotifiesOnceUnderFaults() {
     Simulation.runSeeds(2_000, simulation -> new Scenario(simulation).runScenario());
+  }
+
+  @Test
+  void staysExactThroughUpgradeAndDeferral() {
+    Simulation.runSeeds(600, JobSimulationTest::runUpgradeScenario);
+  }
+
+  /**
+   * Each node learns of the new feature level at its own time, and defers all, large or no batches.
+   */
+  private static void runUpgradeScenario(Simulation simulation) {
+    SimulatedJobCluster cluster =
+        new SimulatedJobCluster(
+            simulation,
+            FeatureGate.INITIAL_LEVEL,
+            _ ->
+                new JobLimits(
+                    64 << 20,
+                    48 << 20,
+                    simulation.drawElement(List.of(0L, 201L * 261, Long.MAX_VALUE)),
+                    1,
+                    1,
+                    16));
+    for (String node : SimulatedJobCluster.NODE_NAMES) {
+      simulation.schedule(
+          simulation.random().nextInt(25_000),
+          () -> cluster.featureLevels.put(node, FeatureGate.SUPPORTED_LEVEL));
+    }
+    cluster.putRule("costly", TriggerSpec.class, TestRules.formatCostlyTrigger());
+    new Scenario(simulation, cluster).runScenario();
+    checkSnapshots(simulation, cluster.log.listBatches(SimulatedJobCluster.SYSTEM_PARTITION));
+  }
+
+  /** Each logged snapshot, of whichever node and recovery, equals one fold of the whole log. */
+  private static void checkSnapshots(Simulation simulation, List<LoggedBatch> batches) {
+    List<JobRecord> records =
+        batches.stream()
+            .map(logged -> JobCodec.decodeRecord(logged.batch().payload(), logged.position()))
+            .toList();
+    Map<Long, byte[]> snapshotsByRecordCount = new HashMap<>();
+    for (JobRecord record : records) {
+      if (record instanceof JobRecord.Snapshot snapshot) {
+        snapshotsByRecordCount.put(snapshot.recordCount(), snapshot.state());
+      }
+    }
+    JobState state = new JobState(JobState.Snapshot.EMPTY);
+    for (int index = 0; index < records.size(); index++) {
+      long recordCount = index;
+      byte[] logged = snapshotsByRecordCount.get(recordCount);
+      simulation.checkInvariant(
+          "SnapshotEqualsFold",
+          logged == null || Arrays.equals(logged, JobCodec.encodeSnapshot(state.toSnapshot())),
+          () -> "the snapshot of " + recordCount + " records differs");
+      state.applyRecord(records.get(index), batches.get(index).appendTimeMs());
+    }
   }
 
   @Test
@@ -104,8 +163,12 @@ class JobSimulationTest {
     private long sentBeforeActivation = -1;
 
     Scenario(Simulation simulation) {
+      this(simulation, new SimulatedJobCluster(simulation));
+    }
+
+    Scenario(Simulation simulation, SimulatedJobCluster cluster) {
       this.simulation = simulation;
-      cluster = new SimulatedJobCluster(simulation);
+      this.cluster = cluster;
       isLogClockFarOff = simulation.drawBoolean(0.5);
     }
 
