@@ -34,6 +34,7 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
               MemoryPool.API_REQUESTS,
               MemoryPool.REPLICA_BATCHES,
               MemoryPool.MERGES,
+              MemoryPool.SCANS,
               MemoryPool.QUERIES));
 
   public static final MemoryPlan JOB =

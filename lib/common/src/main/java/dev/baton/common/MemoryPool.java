@@ -41,8 +41,10 @@ public enum MemoryPool {
   NOTIFICATION_REQUESTS(6),
   /** Merges of data files. */
   MERGES(20),
-  /** The state of queries in progress. */
-  QUERIES(25);
+  /** The columns and row buffers of running scan steps. */
+  SCANS(6),
+  /** The requests, state and replies of queries in progress. */
+  QUERIES(20);
 
   private final int percent;
 

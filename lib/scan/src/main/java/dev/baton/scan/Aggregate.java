@@ -1,27 +1,61 @@
 package dev.baton.scan;
 
 import dev.baton.block.Block;
-import dev.baton.common.CorruptDataException;
-import dev.baton.scan.aggregate.Accumulator;
+import dev.baton.common.ConflictException;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.UnsupportedVersionException;
+import dev.baton.scan.aggregate.CalculationState;
+import dev.baton.scan.aggregate.DerivedMetricException;
 import dev.baton.scan.aggregate.StateEncoding;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The mergeable state of one calculation, weighted by sample rate. Not thread-safe. */
+/**
+ * The mergeable state of a rule's calculation, weighted by sample rate. Its size is bounded, so it
+ * cannot follow the series of a metric. Not thread-safe.
+ */
 public final class Aggregate {
   private static final byte VERSION = 1;
 
   private final Calculation calculation;
-  private final Accumulator accumulator;
+  private final CalculationState state;
+  private @Nullable String refusal;
+  private long stateBytes;
 
   public Aggregate(Calculation calculation) {
     this.calculation = calculation;
-    this.accumulator = Accumulator.create(calculation);
-    accumulator.reserveCells(1);
+    this.state = new CalculationState(List.of(calculation), false, bytes -> stateBytes += bytes);
+    state.reserveCells(1);
+  }
+
+  /** Throws {@link InvalidInputException} if {@code calculation} can never have a value here. */
+  public static void checkCalculation(Calculation calculation) {
+    if (calculation.op() == CalculationOperator.HEATMAP) {
+      throw new InvalidInputException(
+          "calculations: op HEATMAP has no single value to compare with a threshold");
+    }
+    if (calculation.op() == CalculationOperator.RATE_SUM) {
+      throw new InvalidInputException(
+          "calculations: triggers do not support op RATE_SUM; use SUM of a delta counter, with the threshold multiplied by time_range");
+    }
+  }
+
+  /** Explains why a rule has no value, given the message of a {@link DerivedMetricException}. */
+  public static String describeDerivedMetric(ConflictException cause) {
+    return "triggers do not support %s; export it with delta temporality, and use SUM of the counter, or the histogram's .count, .sum or .max"
+        .formatted(cause.getMessage());
   }
 
   public void addRows(Block block, RowSelection rows) {
-    if (rows.size() > 0) {
-      accumulator.addRows(block, rows, rows.clearCells(), rows.readSampleRates(block));
+    if (rows.size() == 0 || refusal != null) {
+      return;
+    }
+    try {
+      state.addRows(block, rows, rows.clearCells(), rows.readSampleRates(block));
+    } catch (DerivedMetricException e) {
+      refusal = describeDerivedMetric(e);
+    } catch (InvalidInputException e) {
+      refusal = e.getMessage();
     }
   }
 
@@ -32,14 +66,20 @@ public final class Aggregate {
 
   /** Limits {@link #toBytes} to about 16 KiB, at the cost of percentiles of extreme magnitude. */
   public void trimState() {
-    accumulator.trimState(0);
+    state.trimState(0);
   }
 
-  /** Returns a version byte and the state. The record that stores it supplies the checksum. */
+  /**
+   * Returns a version byte, the state and any refusal, which release 0.1.0 does not read. The
+   * record that stores it supplies the checksum.
+   */
   public byte[] toBytes() {
     return StateEncoding.encodeState(output -> {
       output.write(VERSION);
-      accumulator.writeState(0, output);
+      state.writeCell(0, output);
+      if (refusal != null) {
+        output.writeStringNoTag(refusal);
+      }
     });
   }
 
@@ -50,16 +90,30 @@ public final class Aggregate {
         input -> {
           byte version = input.readRawByte();
           if (version != VERSION) {
-            throw new CorruptDataException(
-                "the state of %s has version %d; this release reads version %d"
-                    .formatted(calculation, version, VERSION));
+            throw new UnsupportedVersionException(
+                "the state of " + calculation, "version " + version);
           }
-          accumulator.mergeState(0, input);
+          state.mergeCell(0, input);
+          if (!input.isAtEnd()) {
+            refusal = input.readString();
+          }
         });
   }
 
-  /** Returns the result, or null if no value was added or the calculation is a heatmap. */
+  /** Returns the heap that the values take. */
+  public long estimateBytes() {
+    return stateBytes;
+  }
+
+  /** Returns the result, or null if no value was added, or for a heatmap or a refusal. */
   public @Nullable Number getValue() {
-    return accumulator.getResult(0, calculation.op()) instanceof Number number ? number : null;
+    return refusal == null && state.getResult(0, calculation.op()) instanceof Number number
+        ? number
+        : null;
+  }
+
+  /** Returns why the calculation has no right value for some of the added rows, or null. */
+  public @Nullable String getRefusal() {
+    return refusal;
   }
 }

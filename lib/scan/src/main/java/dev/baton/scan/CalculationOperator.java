@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonValue;
 public enum CalculationOperator {
   COUNT,
   SUM,
+  /** The increase of a counter per second. */
+  RATE_SUM,
   AVG,
   MIN,
   MAX,
@@ -45,6 +47,11 @@ public enum CalculationOperator {
   /** Returns the rank of a percentile in thousandths, and 0 for any other operator. */
   public int permille() {
     return permille;
+  }
+
+  /** Returns whether this is a percentile or {@link #HEATMAP}. */
+  public boolean isDistribution() {
+    return permille > 0 || this == HEATMAP;
   }
 
   @JsonValue

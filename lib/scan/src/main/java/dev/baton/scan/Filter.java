@@ -1,5 +1,7 @@
 package dev.baton.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value a string, number or boolean; a list of those for {@code in} and {@code not-in};
  *     ignored by {@code exists} and {@code does-not-exist}
+ * @param ignoreCase true, or null so that a node at feature level 1 can parse the filter
  */
-public record Filter(String column, FilterOperator op, @Nullable Object value) {
+public record Filter(
+    String column, FilterOperator op, @Nullable Object value, @Nullable Boolean ignoreCase) {
   /** The limit of a list of filters. */
   public static final int MAX_FILTER_COUNT = 100;
 
   private static final int MAX_OPERAND_COUNT = 10_000;
+  private static final long FILTER_BYTES = 512;
+  private static final long OPERAND_BYTES = 256;
+  private static final long BYTES_PER_CHARACTER = 6;
 
   public Filter {
     Specifications.requireField(column, "column");
@@ -29,6 +36,37 @@ public record Filter(String column, FilterOperator op, @Nullable Object value) {
                 .formatted(operand, op));
       }
     }
+    ignoreCase = Boolean.TRUE.equals(ignoreCase) ? true : null;
+    if (ignoreCase != null && op.isComparison() && op.removeNegation() != FilterOperator.EQUAL) {
+      throw new InvalidInputException("ignore_case does not apply to op \"" + op + "\"");
+    }
+    if (op.removeNegation() == FilterOperator.MATCHES) {
+      RegexMatcher.compile(Numbers.formatValue(requireNonNull(value)), ignoreCase != null);
+    }
+  }
+
+  public Filter(String column, FilterOperator op, @Nullable Object value) {
+    this(column, op, value, null);
+  }
+
+  public boolean isRegularExpression() {
+    return op.removeNegation() == FilterOperator.MATCHES;
+  }
+
+  /** Returns whether it needs {@code Feature.EXTENDED_QUERIES}. */
+  public boolean isExtended() {
+    return ignoreCase != null || isRegularExpression();
+  }
+
+  /** Returns an upper estimate of the heap that it takes once compiled. */
+  public long estimateBytes() {
+    long bytes = FILTER_BYTES + BYTES_PER_CHARACTER * column.length();
+    for (Object operand : listOperands()) {
+      bytes +=
+          OPERAND_BYTES
+              + (operand instanceof String text ? BYTES_PER_CHARACTER * text.length() : 0);
+    }
+    return bytes + (isRegularExpression() ? RegexMatcher.MAX_HEAP_BYTES : 0);
   }
 
   List<?> listOperands() {

@@ -20,7 +20,9 @@ public enum FilterOperator {
   STARTS_WITH("starts-with"),
   DOES_NOT_START_WITH("does-not-start-with"),
   ENDS_WITH("ends-with"),
-  DOES_NOT_END_WITH("does-not-end-with");
+  DOES_NOT_END_WITH("does-not-end-with"),
+  MATCHES("matches"),
+  DOES_NOT_MATCH("does-not-match");
 
   private final String symbol;
 
@@ -61,6 +63,7 @@ public enum FilterOperator {
       case DOES_NOT_CONTAIN -> CONTAINS;
       case DOES_NOT_START_WITH -> STARTS_WITH;
       case DOES_NOT_END_WITH -> ENDS_WITH;
+      case DOES_NOT_MATCH -> MATCHES;
       default -> this;
     };
   }

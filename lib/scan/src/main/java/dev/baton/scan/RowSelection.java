@@ -23,6 +23,31 @@ public final class RowSelection {
   private byte[] matches = new byte[0];
   private int[] rows = identity;
   private int size;
+  private final Runnable readListener;
+  private @Nullable RowSelection copy;
+
+  public RowSelection() {
+    this(() -> {});
+  }
+
+  /** Calls {@code readListener} before each read of a column, which ends the scan if it throws. */
+  public RowSelection(Runnable readListener) {
+    this.readListener = readListener;
+  }
+
+  /**
+   * Returns the same rows as a selection that can be narrowed separately. It is valid until this
+   * one changes or is copied again.
+   */
+  public RowSelection copySelection() {
+    if (copy == null) {
+      copy = new RowSelection(readListener);
+    }
+    copy.identity = identity;
+    copy.rows = rows;
+    copy.size = size;
+    return copy;
+  }
 
   public int size() {
     return size;
@@ -109,6 +134,7 @@ public final class RowSelection {
 
   /** Like {@link #readValues}, but finds only the positions of the values. */
   public ColumnValues locateValues(Column column) {
+    notifyRead();
     values.locateValues(column, rows, size, identity);
     return values;
   }
@@ -154,6 +180,10 @@ public final class RowSelection {
         rows[size++] = row;
       }
     }
+  }
+
+  void notifyRead() {
+    readListener.run();
   }
 
   void selectNone() {

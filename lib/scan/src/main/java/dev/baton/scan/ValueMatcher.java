@@ -33,6 +33,38 @@ record ValueMatcher(
 
   static ValueMatcher ofFilter(Filter filter) {
     List<?> operands = filter.listOperands();
+    boolean ignoresCase = filter.ignoreCase() != null;
+    if (filter.isRegularExpression()) {
+      return ofText(RegexMatcher.compile(Numbers.formatValue(operands.getFirst()), ignoresCase));
+    }
+    ValueMatcher exact = ofOperands(filter, operands);
+    if (!ignoresCase) {
+      return exact;
+    }
+    TextMatcher folded =
+        ofOperands(
+                filter,
+                operands.stream()
+                    .map(operand -> operand instanceof String text ? foldCase(text) : operand)
+                    .toList())
+            .textMatcher();
+    return new ValueMatcher(
+        exact.numberRange(), exact.numberTest(), text -> folded.matchesText(foldCase(text)));
+  }
+
+  /** Maps each character by itself, unlike {@link String#toLowerCase}, so substrings stay such. */
+  private static String foldCase(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) > Byte.MAX_VALUE) {
+        int[] folded =
+            text.codePoints().map(Character::toUpperCase).map(Character::toLowerCase).toArray();
+        return new String(folded, 0, folded.length);
+      }
+    }
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  private static ValueMatcher ofOperands(Filter filter, List<?> operands) {
     String text = operands.isEmpty() ? "" : Numbers.formatValue(operands.getFirst());
     boolean isId = IdNotations.isHexId(filter.column(), text);
     String lowerCaseText = text.toLowerCase(Locale.ROOT);
@@ -148,7 +180,7 @@ record ValueMatcher(
         && column.isDense()
         && rows.size() == column.valueCount()
         && column.hasRuns()) {
-      markTextRuns(column, matches);
+      markTextRuns(column, rows, matches);
       return;
     }
     ColumnValues values = rows.readValues(column);
@@ -170,7 +202,7 @@ record ValueMatcher(
               textMatcher.matchesText("false") ? 0 : 1,
               textMatcher.matchesText("true") ? 1 : 0,
               matches);
-      case STRING, JSON -> markTexts(column, values, matches);
+      case STRING, JSON -> markTexts(column, rows, values, matches);
     }
   }
 
@@ -184,7 +216,7 @@ record ValueMatcher(
   }
 
   /** Tests each dictionary entry at most once. */
-  private void markTexts(Column column, ColumnValues values, byte[] matches) {
+  private void markTexts(Column column, RowSelection rows, ColumnValues values, byte[] matches) {
     StringDictionary dictionary = column.readDictionary();
     byte[] verdicts = textMatcher.createVerdicts(dictionary, values.size());
     int nullCode = DictionaryCursor.findNullCode(column, dictionary);
@@ -194,25 +226,29 @@ record ValueMatcher(
     int[] codes = values.codes();
     boolean isEveryEntryTested = verdicts.length <= values.size();
     for (int i = 0; i < Math.min(verdicts.length, values.size()); i++) {
-      resolveVerdict(dictionary, verdicts, isEveryEntryTested ? i : codes[i]);
+      resolveVerdict(rows, dictionary, verdicts, isEveryEntryTested ? i : codes[i]);
     }
     values.markCodes(verdicts, matches);
   }
 
   /** Flags whole runs, as datasets and resource attributes have them. All rows must be selected. */
-  private void markTextRuns(Column column, byte[] matches) {
+  private void markTextRuns(Column column, RowSelection rows, byte[] matches) {
     StringDictionary dictionary = column.readDictionary();
     IntegerReader.Runs runs = (IntegerReader.Runs) column.openValues();
     byte[] verdicts = textMatcher.createVerdicts(dictionary, runs.runCount());
     for (int run = 0, row = 0; run < runs.runCount(); row += runs.getLength(run++)) {
-      if (resolveVerdict(dictionary, verdicts, (int) runs.getValue(run)) == 1) {
+      if (resolveVerdict(rows, dictionary, verdicts, (int) runs.getValue(run)) == 1) {
         Arrays.fill(matches, row, row + runs.getLength(run), (byte) 1);
       }
     }
   }
 
-  private byte resolveVerdict(StringDictionary dictionary, byte[] verdicts, int code) {
+  private byte resolveVerdict(
+      RowSelection rows, StringDictionary dictionary, byte[] verdicts, int code) {
     if (verdicts[code] == TextMatcher.UNKNOWN_VERDICT) {
+      if (textMatcher instanceof RegexMatcher) {
+        rows.notifyRead(); // One column can take minutes.
+      }
       verdicts[code] = (byte) (textMatcher.matchesText(dictionary.getString(code)) ? 1 : 0);
     }
     return verdicts[code];

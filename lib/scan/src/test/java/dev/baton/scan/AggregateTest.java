@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.baton.block.Block;
 import dev.baton.block.BlockBuilder;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,7 +88,7 @@ final class AggregateTest {
     count.mergeBytes(new byte[] {1, 42});
     assertThat(count.getValue()).isEqualTo(42L);
     assertThatThrownBy(() -> count.mergeBytes(new byte[] {2, 42}))
-        .isInstanceOf(CorruptDataException.class)
+        .isInstanceOf(UnsupportedVersionException.class)
         .hasMessageContaining("version 2");
     assertThatThrownBy(() -> count.mergeBytes(new byte[] {1}))
         .isInstanceOf(CorruptDataException.class)

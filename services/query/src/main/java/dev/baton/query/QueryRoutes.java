@@ -108,7 +108,7 @@ final class QueryRoutes {
         environment.id(), List.of(partition), parseConsistency(request), export);
   }
 
-  private static Coordinator.Query createQuery(
+  static Coordinator.Query createQuery(
       Environment environment, Consistency consistency, ShardOperation operation) {
     consistency
         .minimums()

@@ -1,21 +1,28 @@
 package dev.baton.query;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import dev.baton.common.ConflictException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.Json;
 import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.query.collector.PassResult;
 import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.MergeTask;
+import dev.baton.query.limits.MeteredOutput;
 import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.spec.Consistency;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -23,20 +30,47 @@ import java.util.function.Consumer;
  * Runs a query's passes over the shards, and merges and renders large results on the scheduler.
  * Thread-safe; it blocks its caller.
  */
-record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, QueryMemoryPool budget) {
+record QueryRunner(
+    Coordinator coordinator,
+    QueryScheduler scheduler,
+    QueryMemoryPool memoryPool,
+    FeatureGate features) {
   /** Smaller partial results take less time on the calling thread than two handoffs would. */
   private static final long MIN_SCHEDULED_BYTES = 8 << 10;
 
-  /** Returns the answer as JSON. */
-  byte[] runQuery(Coordinator.Query query) {
+  /**
+   * Returns the answer as JSON. It stops all work and throws once {@code abandonment} completes.
+   */
+  byte[] runQuery(Coordinator.Query query, CompletionStage<?> abandonment) {
     long startMs = ThreadEventLoop.readMonotonicMs();
-    QueryScheduler.TaskGroup tasks = scheduler.createGroup();
+    try {
+      return runPasses(query, startMs, abandonment);
+    } catch (ConflictException derivedMetric) {
+      features.requireFeature(Feature.EXTENDED_QUERIES, String.valueOf(derivedMetric.getMessage()));
+      return runPasses(
+          query.withPass(query.consistency(), deriveMetrics(query.operation())),
+          startMs,
+          abandonment);
+    }
+  }
+
+  /** Throws {@link ConflictException} if it meets a metric that {@code query} does not derive. */
+  byte[] runPasses(Coordinator.Query query, long startMs, CompletionStage<?> abandonment) {
+    CompletionStage<RuntimeException> cancellation =
+        abandonment.thenApply(_ -> new UnavailableException("the client has disconnected"));
+    QueryScheduler.TaskGroup tasks =
+        scheduler.createGroup(query.environmentId(), Coordinator.TIMEOUT_MS);
+    cancellation.thenAccept(tasks::cancelTasks);
+
     Coordinator.Query pass = query;
     while (true) {
-      try (QueryMemoryPool.Reservation memory = budget.openReservation()) {
-        List<ShardReply> replies =
-            Futures.awaitResult(coordinator.fetchReplies(pass, startMs, memory));
-        MergeTask merge = new MergeTask(pass.operation(), replies, memory);
+      try (QueryMemoryPool.Reservation memory =
+          memoryPool.openReservation(
+              query.environmentId(), pass.operation().describeMemoryRemedy())) {
+        CompletableFuture<List<ShardReply>> replies =
+            coordinator.fetchReplies(pass, startMs, memory);
+        cancellation.thenAccept(replies::completeExceptionally);
+        MergeTask merge = new MergeTask(pass.operation(), Futures.awaitResult(replies), memory);
         Consumer<BooleanSupplier> runSteps =
             merge.partialBytes() < MIN_SCHEDULED_BYTES
                 ? QueryRunner::runAllSteps
@@ -48,9 +82,7 @@ record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, QueryMemor
           }
           case PassResult.NextPass next ->
               pass =
-                  new Coordinator.Query(
-                      query.environmentId(),
-                      query.partitions(),
+                  query.withPass(
                       new Consistency(merge.coverage(), query.consistency().allowStale(), null),
                       next.operation());
         }
@@ -58,56 +90,36 @@ record QueryRunner(Coordinator coordinator, QueryScheduler scheduler, QueryMemor
     }
   }
 
+  private static ShardOperation deriveMetrics(ShardOperation operation) {
+    return operation instanceof ShardOperation.NameCheck check
+        ? check.withOperation(deriveMetrics(check.operation()))
+        : new ShardOperation.MetricAggregation((ShardOperation.Aggregation) operation);
+  }
+
   private static void runAllSteps(BooleanSupplier step) {
     while (step.getAsBoolean()) {}
   }
 
+  /**
+   * Counts the body against the memory limit: a series repeats its breakdown values in each bucket.
+   */
   private static byte[] renderAnswer(
-      PassResult.Answer answer,
-      Consumer<BooleanSupplier> runSteps,
-      QueryMemoryPool.Reservation memory) {
-    MeteredOutput output = new MeteredOutput(memory);
+      PassResult.Answer answer, Consumer<BooleanSupplier> runSteps, MemoryMeter memory) {
+    CompletableFuture<byte[]> body = new CompletableFuture<>();
     runSteps.accept(() -> {
-      writeAnswer(answer, output);
+      body.complete(MeteredOutput.collectBytes(memory, output -> writeAnswer(answer, output)));
       return false;
     });
-    return output.body.toByteArray();
+    return body.resultNow();
   }
 
-  private static void writeAnswer(PassResult.Answer answer, OutputStream output) {
+  private static void writeAnswer(PassResult.Answer answer, OutputStream output)
+      throws IOException {
     try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
       json.writeStartObject();
       answer.writer().writeFields(json);
       json.writeObjectField("coverage", answer.coverage());
       json.writeEndObject();
-    } catch (IOException e) {
-      throw e.getCause() instanceof RuntimeException wrapped
-          ? wrapped
-          : new UncheckedIOException(e);
-    }
-  }
-
-  /**
-   * Counts the body against the memory limit, because a series repeats its breakdown values in each
-   * bucket.
-   */
-  private static final class MeteredOutput extends OutputStream {
-    private final ByteArrayBuilder body = new ByteArrayBuilder();
-    private final QueryMemoryPool.Reservation memory;
-
-    MeteredOutput(QueryMemoryPool.Reservation memory) {
-      this.memory = memory;
-    }
-
-    @Override
-    public void write(int value) {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      memory.addBytes(length);
-      body.write(bytes, offset, length);
     }
   }
 }

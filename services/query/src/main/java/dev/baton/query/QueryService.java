@@ -1,13 +1,16 @@
 package dev.baton.query;
 
 import dev.baton.common.CallerRunsLoop;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.query.coordination.Coordinator;
+import dev.baton.query.execution.ScratchMemory;
 import dev.baton.query.execution.ShardExecutor;
 import dev.baton.query.limits.QueryAdmission;
 import dev.baton.query.limits.QueryMemoryPool;
@@ -19,6 +22,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,17 +31,33 @@ import java.util.stream.Stream;
  */
 public final class QueryService implements Service {
 
+  private static final int MAX_ENVIRONMENT_QUERY_COUNT = 512;
+
+  /** A body is buffered, parsed, compiled, and encoded again for each node. */
+  private static final long HEAP_BYTES_PER_BODY_BYTE = 16;
+
+  /** What a list's element takes besides its text. */
+  private static final long HEAP_BYTES_PER_ELEMENT = 64;
+
   private final ThreadEventLoop loop = new ThreadEventLoop("query-coordinator");
   private final QueryScheduler scheduler =
-      new QueryScheduler(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
-  private final QueryAdmission admission = new QueryAdmission();
+      new QueryScheduler(
+          Math.clamp(
+              Runtime.getRuntime().availableProcessors() * 3L / 4,
+              1,
+              ScratchMemory.getMaxThreadCount()));
+  private final QueryAdmission admission = new QueryAdmission(MAX_ENVIRONMENT_QUERY_COUNT);
 
   private final KeyAuthenticator authenticator;
   private final QueryRunner runner;
   private final MeterRegistry meters;
 
   private QueryService(
-      NodeContext node, KeyAuthenticator authenticator, Shards shards, QueryMemoryPool memory) {
+      NodeContext node,
+      KeyAuthenticator authenticator,
+      Shards shards,
+      QueryMemoryPool memory,
+      FeatureGate features) {
     ShardExecutor executor = new ShardExecutor(shards, scheduler, memory);
     executor.addMethods(node.rpc());
     this.authenticator = authenticator;
@@ -45,21 +65,28 @@ public final class QueryService implements Service {
         new QueryRunner(
             new Coordinator(
                 node.cluster(),
+                features,
                 new CallerRunsLoop(loop),
                 new Coordinator.LocalNode(node.self().name(), executor::executeRequest)),
             scheduler,
-            memory);
+            memory,
+            features);
     this.meters = node.cluster().meters();
   }
 
   public static QueryService start(
       NodeContext node, KeyAuthenticator authenticator, Shards shards) {
-    return start(node, authenticator, shards, QueryMemoryPool.ofHeap());
+    return start(
+        node, authenticator, shards, QueryMemoryPool.ofHeap(), node.cluster().watchFeatures());
   }
 
   static QueryService start(
-      NodeContext node, KeyAuthenticator authenticator, Shards shards, QueryMemoryPool memory) {
-    QueryService service = new QueryService(node, authenticator, shards, memory);
+      NodeContext node,
+      KeyAuthenticator authenticator,
+      Shards shards,
+      QueryMemoryPool memory,
+      FeatureGate features) {
+    QueryService service = new QueryService(node, authenticator, shards, memory, features);
     service.meters.gauge("baton.query.memory.bytes", memory, QueryMemoryPool::getReservedBytes);
 
     for (QueryRoutes.QueryRoute route : QueryRoutes.ROUTES) {
@@ -68,10 +95,19 @@ public final class QueryService implements Service {
     return service;
   }
 
+  public RuleTrial createRuleTrial() {
+    return new RuleTrial(runner);
+  }
+
   @Override
   public void close() {
     scheduler.close();
     loop.close();
+  }
+
+  private static long estimateParsedBytes(byte[] body) {
+    long elementCount = IntStream.range(0, body.length).filter(index -> body[index] == ',').count();
+    return HEAP_BYTES_PER_BODY_BYTE * body.length + HEAP_BYTES_PER_ELEMENT * elementCount;
   }
 
   private Function<HttpRequest, HttpResponse> createHandler(QueryRoutes.QueryRoute route) {
@@ -84,13 +120,22 @@ public final class QueryService implements Service {
                     .toArray(Duration[]::new))
             .register(meters);
     return request -> {
-      Coordinator.Query query =
-          route
-              .parser()
-              .apply(request, authenticator.authenticateRequest(request, ApiKey.Kind.QUERY));
+      Environment environment = authenticator.authenticateRequest(request, ApiKey.Kind.QUERY);
       Timer.Sample sample = Timer.start();
-      try (Service _ = admission.admitQuery(query.environmentId())) {
-        return HttpResponse.of(200, "application/json", runner.runQuery(query));
+      try (Service _ = admission.admitQuery(environment.id());
+          QueryMemoryPool.Reservation memory =
+              runner
+                  .memoryPool()
+                  .openReservation(environment.id(), "use fewer or shorter filter values")) {
+        memory.addBytes(estimateParsedBytes(request.body()));
+        Coordinator.Query query = route.parser().apply(request, environment);
+        memory.addBytes(query.operation().estimateFilterBytes());
+        query =
+            query.withPass(
+                query.consistency(),
+                ExtendedQueries.prepareOperation(query.operation(), runner.features()));
+        return HttpResponse.of(
+            200, "application/json", runner.runQuery(query, request.abandonment()));
       } catch (UnavailableException e) {
         meters.counter("baton.query.unavailable").increment();
         throw e;

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * with the product.
  */
 final class NaiveEvaluator {
+  static final String PERCENTAGE = "100 * $part / $whole";
+  static final String DIFFERENCE = "COALESCE($\"whole\", -1) - $part * (1 + 2) - DIV(1, 2)";
+
   private record Group(List<Object> key, List<TestEvent> events) {}
 
   private record Sample(BigDecimal value, long weight) {}
@@ -73,7 +76,9 @@ final class NaiveEvaluator {
               group ->
                   order.has("op")
                       ? computeExact(order.get("op").asText(), column, group.events())
-                      : group.key().get(breakdowns.indexOf(column)),
+                      : breakdowns.contains(column)
+                          ? group.key().get(breakdowns.indexOf(column))
+                          : computeNamed(column, group.events()),
               createValueOrder(order.get("order").asText()));
     }
     for (String field : breakdowns) {
@@ -94,10 +99,12 @@ final class NaiveEvaluator {
         .valueStream()
         .allMatch(having -> {
           BigDecimal result =
-              computeExact(
-                  having.get("calculate_op").asText(),
-                  having.path("column").asText(),
-                  group.events());
+              !having.has("calculate_op")
+                  ? computeNamed(having.get("column").asText(), group.events())
+                  : computeExact(
+                      having.get("calculate_op").asText(),
+                      having.path("column").asText(),
+                      group.events());
           return result != null
               && NaiveFilter.acceptsOrder(
                   having.get("op").asText(), result.compareTo(having.get("value").decimalValue()));
@@ -123,15 +130,20 @@ final class NaiveEvaluator {
   private void assertData(Group group, JsonNode data) {
     assertThat(breakdowns.stream().map(field -> parseCanonicalValue(data.get(field))).toList())
         .isEqualTo(group.key());
+    for (JsonNode formula : spec.path("formulas")) {
+      String name = formula.get("name").asText();
+      assertThat(parseCanonicalValue(data.get(name))).isEqualTo(computeNamed(name, group.events()));
+    }
     for (JsonNode calculation : spec.get("calculations")) {
       String op = calculation.get("op").asText();
       String column = calculation.path("column").asText();
-      JsonNode actual = data.get(column.isEmpty() ? op : op + "(" + column + ")");
-      List<Sample> samples = listSamples(column, group.events());
+      JsonNode actual =
+          data.get(
+              calculation.path("name").asText(column.isEmpty() ? op : op + "(" + column + ")"));
+      List<TestEvent> events = filterEvents(calculation, group.events());
+      List<Sample> samples = listSamples(column, events);
       if (List.of("COUNT", "MIN", "MAX", "COUNT_DISTINCT").contains(op)) {
-        assertThat(parseCanonicalValue(actual))
-            .as(op)
-            .isEqualTo(computeExact(op, column, group.events()));
+        assertThat(parseCanonicalValue(actual)).as(op).isEqualTo(computeExact(op, column, events));
       } else if (op.equals("HEATMAP")) {
         assertHeatmap(samples, actual);
       } else if (samples.isEmpty()) {
@@ -182,6 +194,31 @@ final class NaiveEvaluator {
     }
     assertThat(buckets.valueStream().mapToLong(bucket -> bucket.get("count").asLong()).sum())
         .isEqualTo(sumSampleWeights(samples.stream()));
+  }
+
+  private static List<TestEvent> filterEvents(JsonNode calculation, List<TestEvent> events) {
+    return events.stream().filter(event -> NaiveFilter.matchesFilters(calculation, event)).toList();
+  }
+
+  /** Returns the result of the calculation {@code name}, or else of the query's one formula. */
+  private BigDecimal computeNamed(String name, List<TestEvent> events) {
+    for (JsonNode calculation : spec.get("calculations")) {
+      if (calculation.path("name").asText().equals(name)) {
+        return computeExact(
+            calculation.get("op").asText(),
+            calculation.path("column").asText(),
+            filterEvents(calculation, events));
+      }
+    }
+    double part = computeNamed("part", events).doubleValue();
+    BigDecimal whole = computeNamed("whole", events);
+    if (spec.at("/formulas/0/expression").asText().equals(DIFFERENCE)) {
+      return NaiveFilter.convertToDecimal(
+          (whole == null ? -1 : whole.doubleValue()) - part * 3 - 0.5);
+    }
+    return whole == null || whole.signum() == 0
+        ? null
+        : NaiveFilter.convertToDecimal(100 * part / whole.doubleValue());
   }
 
   private BigDecimal computeExact(String op, String column, List<TestEvent> events) {

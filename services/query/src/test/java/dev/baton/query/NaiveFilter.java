@@ -1,8 +1,13 @@
 package dev.baton.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.Json;
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The documented filter semantics, one event at a time in arbitrary precision. It shares no code
@@ -22,27 +27,37 @@ final class NaiveFilter {
           "does-not-start-with",
           "starts-with",
           "does-not-end-with",
-          "ends-with");
+          "ends-with",
+          "does-not-match",
+          "matches");
 
   private NaiveFilter() {}
 
   static boolean matchesEvent(String dataset, JsonNode spec, TestEvent event) {
     long seconds = event.timeNs() / 1_000_000_000;
-    JsonNode filters = spec.get("filters");
-    long matchCount =
-        filters
-            .valueStream()
-            .filter(filter ->
-                matchesValue(
-                    filter.get("op").asText(),
-                    getField(event, filter.get("column").asText()),
-                    filter.get("value")))
-            .count();
     return (dataset.equals("__all__") || dataset.equalsIgnoreCase(event.dataset()))
         && seconds >= spec.get("start_time").asLong()
         && seconds < spec.get("end_time").asLong()
-        && (matchCount == filters.size()
-            || (matchCount > 0 && spec.get("filter_combination").asText().equals("OR")));
+        && matchesFilters(spec, event);
+  }
+
+  /** {@code owner} is a query or a calculation. */
+  static boolean matchesFilters(JsonNode owner, TestEvent event) {
+    JsonNode filters = owner.path("filters");
+    long matchCount = filters.valueStream().filter(filter -> matchesFilter(filter, event)).count();
+    return matchCount == filters.size()
+        || (matchCount > 0 && owner.get("filter_combination").asText().equals("OR"));
+  }
+
+  private static boolean matchesFilter(JsonNode filter, TestEvent event) {
+    Object value = getField(event, filter.get("column").asText());
+    JsonNode operand = filter.get("value");
+    if (filter.path("ignore_case").asBoolean()) {
+      value = value instanceof String text ? text.toLowerCase(Locale.ROOT) : value;
+      operand =
+          Json.parse(operand.toString().toLowerCase(Locale.ROOT).getBytes(UTF_8), JsonNode.class);
+    }
+    return matchesValue(filter.get("op").asText(), value, operand);
   }
 
   /** Returns null for a field that is absent or JSON's null. */
@@ -71,6 +86,7 @@ final class NaiveFilter {
     return value != null
         && switch (op) {
           case "exists" -> true;
+          case "matches" -> Pattern.compile(operand.asText()).matcher(formatText(value)).find();
           case "in" -> operand.valueStream().anyMatch(element -> matchesValue("=", value, element));
           case "contains" -> formatText(value).contains(formatText(operand));
           case "starts-with" -> formatText(value).startsWith(formatText(operand));

@@ -43,9 +43,11 @@ final class QueryPropertyTest {
   @MethodSource("listSeeds")
   void aggregationsMatchNaiveEvaluator(long seed) {
     RandomInputs inputs = populateCluster(seed);
-    for (int iteration = 0; iteration < 40; iteration++) {
+    for (int iteration = 0; iteration < 60; iteration++) {
       String dataset = inputs.generateDataset();
-      JsonNode spec = Json.MAPPER.valueToTree(inputs.generateQuery());
+      JsonNode spec =
+          Json.MAPPER.valueToTree(
+              iteration < 40 ? inputs.generateQuery() : inputs.generateFormulaQuery());
       List<TestEvent> matching = findMatches(dataset, spec).map(StoredEvent::event).toList();
       assertThatCode(() ->
               new NaiveEvaluator(spec).assertAnswer(matching, cluster.runQuery(dataset, spec)))

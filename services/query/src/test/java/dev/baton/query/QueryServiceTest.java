@@ -9,10 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.BatonException;
 import dev.baton.common.Conditions;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
-import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
-import dev.baton.query.limits.QueryAdmission;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +21,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class QueryServiceTest {
   private final TestQueryCluster cluster = new TestQueryCluster();
@@ -59,7 +58,19 @@ final class QueryServiceTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {'formulas': []}                                           | formulas: unsupported field
+          {'calculated_fields': []}                                  | calculated_fields: unsupported field
+          {'breakdowns': ['root.http.route']}                        | relational prefix "root." is not supported
+          {'filters': [{'column': 'any.error', 'op': 'exists'}]}     | relational prefix "any." is not supported
+          {'formulas': [{'name': 'f', 'expression': '$a / 2'}]}      | no numeric calculation has the name "a"
+          {'formulas': [{'name': 'f', 'expression': 'a / 2'}]}       | write $a
+          {'formulas': [{'name': 'f', 'expression': '(1 + 2'}]}      | expected ")" at the end
+          {'formulas': [{'name': 'f', 'expression': 'LOG(1, 2)'}]}   | function LOG is not supported
+          {'formulas': [{'name': 'COUNT', 'expression': '1'}]}       | same result key "COUNT"
+          {'calculations': [{'op': 'COUNT', 'filters': [{'column': 'a', 'op': 'exists'}]}]} | needs a name
+          {'filters': [{'column': 'a', 'op': 'matches', 'value': '(?=a)'}]} | is not an RE2 regular expression
+          {'filters': [{'column': 'a', 'op': 'matches', 'value': '((a{999}){999}){999}'}]} | is too large
+          {'filters': [{'column': 'a', 'op': 'matches', 'value': '(a{0,1000}){0,50}'}]} | is too large
+          {'filters': [{'column': 'a', 'op': '<', 'value': 'b', 'ignore_case': true}]} | ignore_case does not apply
           {'calculations': [{'op': 'RATE_AVG', 'column': 'a'}]}      | calculations[0].op: operator "RATE_AVG"
           {'calculations': [{'op': 'SUM'}]}                          | calculations[0]: column of op SUM is required
           {'calculations': [null]}                                   | calculations must not contain null
@@ -231,18 +242,64 @@ final class QueryServiceTest {
   }
 
   @Test
-  void admissionLimitIsPerEnvironment() {
-    QueryAdmission admission = new QueryAdmission();
-    List<Service> slots =
-        Stream.generate(() -> admission.admitQuery(1))
-            .limit(QueryAdmission.MAX_ENVIRONMENT_QUERY_COUNT)
-            .toList();
-    assertThatThrownBy(() -> admission.admitQuery(1))
-        .isInstanceOfSatisfying(
-            BatonException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.THROTTLED));
-    admission.admitQuery(2).close();
-    slots.getFirst().close();
-    admission.admitQuery(1).close();
+  void answerNamesDatasetAndColumnsThatItNeverFound() {
+    cluster.appendEvents(
+        0,
+        ENVIRONMENT,
+        List.of(
+            createEvent("api", 0, Map.of("route", "/")),
+            createEvent("web", 0, Map.of("page", "/"))));
+    cluster.appendEvents(1, ENVIRONMENT, List.of(createEvent("api", 0, Map.of("parent.id", 7L))));
+    String spec =
+        "{'id': 'saved', 'breakdowns': ['route', 'parent.id'], 'filters': [{'column': '%s', 'op': '=', 'value': 'x'}]}";
+
+    assertThat(cluster.runQuery("API", spec.formatted("route")).has("not_found")).isFalse();
+    assertThat(cluster.runQuery("api", spec.formatted("page")).get("not_found"))
+        .hasToString("{\"columns\":[\"page\"]}");
+    assertThat(cluster.runQuery("apj", "").get("not_found"))
+        .hasToString("{\"dataset\":\"apj\",\"columns\":[]}");
+    assertThat(
+            cluster
+                .sendRequest("/1/search/{dataset}", Map.of("dataset", "apj"), "")
+                .at("/not_found/dataset")
+                .asText())
+        .isEqualTo("apj");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'calculations': [{'op': 'RATE_SUM', 'column': 'a'}]}",
+        "{'calculations': [{'op': 'COUNT', 'name': 'a'}]}",
+        "{'formulas': [{'name': 'a', 'expression': '1'}]}",
+        "{'filters': [{'column': 'a', 'op': 'matches', 'value': 'b'}]}",
+        "{'filters': [{'column': 'a', 'op': '=', 'value': 'b', 'ignore_case': true}]}"
+      })
+  void newSyntaxNeedsFeatureLevelTwo(String spec) {
+    cluster.featureLevel = FeatureGate.INITIAL_LEVEL;
+    assertThatThrownBy(() -> cluster.runQuery("api", spec))
+        .hasMessageContaining("needs feature level 2");
+  }
+
+  @Test
+  void sendsOnlyFieldsOfThePreviousReleaseAtFeatureLevelOne() {
+    cluster.featureLevel = FeatureGate.INITIAL_LEVEL;
+    cluster.runQuery(
+        "api",
+        """
+        {'calculations': [{'op': 'COUNT', 'filters': [], 'filter_combination': 'OR'}], 'formulas': [],
+         'filters': [{'column': 'a', 'op': '=', 'value': 1, 'ignore_case': false}], 'start_time': 1, 'end_time': 2}\
+        """);
+
+    assertThat(cluster.sentRequests.getFirst().replace('"', '\''))
+        .startsWith("query.execute{")
+        .endsWith(
+            """
+            'operation':{'type':'Aggregation','scope':{'dataset':'api','range':{'start_seconds':1,'end_seconds':2},\
+            'filters':[{'column':'a','op':'=','value':1}],'combination':'and'},\
+            'grouping':{'calculations':[{'op':'COUNT'}],'breakdowns':[],'granularity_seconds':0,'usage_mode':false},\
+            'ranking':{'havings':[],'orders':[{'op':'COUNT','order':'descending'}],'limit':1000},'is_single_pass':false}}\
+            """);
   }
 
   private long countEvents(Object spec) {

@@ -53,7 +53,13 @@ final class RandomInputs {
           "starts-with",
           "does-not-start-with",
           "ends-with",
-          "does-not-end-with");
+          "does-not-end-with",
+          "matches",
+          "does-not-match");
+  private static final List<String> EXPRESSIONS =
+      List.of("^ca(rt|t)", "a.t", "^[0-4]+[a-f]{2}", "\\d\\.5$", "^5", "NAÏ|TRUE", "");
+  private static final List<String> FORMULAS =
+      List.of(NaiveEvaluator.PERCENTAGE, NaiveEvaluator.DIFFERENCE);
   private static final List<String> PERCENTILES =
       List.of(
           "P001", "P01", "P05", "P10", "P20", "P25", "P50", "P75", "P80", "P90", "P95", "P99",
@@ -151,14 +157,68 @@ final class RandomInputs {
     return spec;
   }
 
+  /** Returns a query with filtered calculations and a formula, by which it selects groups. */
+  Map<String, Object> generateFormulaQuery() {
+    Map<String, Object> spec = generateQuery();
+    spec.put(
+        "calculations",
+        List.of(
+            generateFilteredCalculation("part", "COUNT", ""),
+            random.nextBoolean()
+                ? generateFilteredCalculation("whole", "COUNT", "")
+                : generateFilteredCalculation("whole", pickOne(List.of("SUM", "MAX")), "status"),
+            generateFilteredCalculation(
+                "other",
+                pickOne(List.of("SUM", "AVG", "P90", "HEATMAP", "COUNT_DISTINCT")),
+                pickOne(FIELDS))));
+    spec.put("formulas", List.of(Map.of("name", "derived", "expression", pickOne(FORMULAS))));
+    List<String> names = List.of("part", "whole", "derived");
+    spec.put(
+        "orders",
+        List.of(
+            Map.of(
+                "column", pickOne(names), "order", pickOne(List.of("ascending", "descending")))));
+    spec.put(
+        "havings",
+        generateList(
+            1,
+            () ->
+                Map.of(
+                    "column",
+                    pickOne(names),
+                    "op",
+                    pickOne(COMPARISONS),
+                    "value",
+                    pickOne(List.of(0, 7, 100)))));
+    return spec;
+  }
+
+  private Map<String, Object> generateFilteredCalculation(String name, String op, String column) {
+    return Map.of(
+        "name",
+        name,
+        "op",
+        op,
+        "column",
+        column,
+        "filters",
+        generateList(2, this::generateFilter),
+        "filter_combination",
+        pickOne(List.of("AND", "OR")));
+  }
+
   private Map<String, Object> generateFilter() {
     String field = pickOne(FIELDS);
     String op = pickOne(random.nextBoolean() ? COMPARISONS : OTHER_FILTERS);
+    boolean ignoresCase = !op.contains("<") && !op.contains(">") && random.nextInt(3) == 0;
     Supplier<Object> operands =
         () -> {
+          if (op.contains("match")) {
+            return pickOne(EXPRESSIONS);
+          }
           Object value =
               random.nextInt(4) == 0
-                  ? pickOne(List.of("a", "5", 0L, "200", 250.5))
+                  ? pickOne(List.of("a", "CA", "NAÏVE", "5", 0L, "200", 250.5))
                   : generateValue(field);
           return value instanceof JsonNode ? value.toString() : value;
         };
@@ -167,6 +227,8 @@ final class RandomInputs {
         field,
         "op",
         op,
+        "ignore_case",
+        ignoresCase,
         "value",
         op.equals("in") || op.equals("not-in") ? generateList(12, operands) : operands.get());
   }

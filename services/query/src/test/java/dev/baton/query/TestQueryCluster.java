@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.metadata.InMemoryMetadataStore;
@@ -21,6 +22,7 @@ import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.replica.Shards;
 import dev.baton.transport.http.HttpRequest;
@@ -38,6 +40,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,7 +55,8 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
   static final int ENVIRONMENT = 1;
   static final int OTHER_ENVIRONMENT = 2;
 
-  private record Request(String key, Map<String, String> parameters, byte[] body)
+  private record Request(
+      String key, Map<String, String> parameters, byte[] body, CompletionStage<Void> abandonment)
       implements HttpRequest {
     @Override
     public String header(String name) {
@@ -72,7 +77,13 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
   final List<InMemoryShards> nodes =
       List.of(new InMemoryShards(), new InMemoryShards(), new InMemoryShards());
   final QueryMemoryPool memory = new QueryMemoryPool(32 << 20, 1 << 30);
-  Consumer<ShardRequest> requestListener = _ -> {};
+  final CompletableFuture<Void> abandonment = new CompletableFuture<>();
+
+  /** Every request to another node, as JSON. */
+  final List<String> sentRequests = new CopyOnWriteArrayList<>();
+
+  Consumer<ShardOperation> passListener = _ -> {};
+  int featureLevel = FeatureGate.SUPPORTED_LEVEL;
   String queryKey = "key-" + ENVIRONMENT;
 
   private final List<QueryService> services = new ArrayList<>();
@@ -124,7 +135,7 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
     byte[] bytes =
         body instanceof String text ? text.replace('\'', '"').getBytes(UTF_8) : Json.toBytes(body);
     return Json.parse(
-        routes.get(pathPattern).apply(new Request(queryKey, parameters, bytes)).body(),
+        routes.get(pathPattern).apply(new Request(queryKey, parameters, bytes, abandonment)).body(),
         JsonNode.class);
   }
 
@@ -132,7 +143,11 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
   public <Q, R> CompletableFuture<R> call(
       Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
     if (request instanceof ShardRequest shardRequest) {
-      requestListener.accept(shardRequest);
+      sentRequests.add(method.name() + new String(Json.toBytes(request), UTF_8));
+      passListener.accept(
+          shardRequest.operation() instanceof ShardOperation.NameCheck check
+              ? check.operation()
+              : shardRequest.operation());
     }
     return methods
         .get(target.host() + method.name())
@@ -186,6 +201,7 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
             rpc,
             new NodeHealth());
     metadata.updateEntry(Tables.NODES, name, _ -> node.self());
-    services.add(QueryService.start(node, new KeyAuthenticator(node), shards, memory));
+    services.add(
+        QueryService.start(node, new KeyAuthenticator(node), shards, memory, () -> featureLevel));
   }
 }

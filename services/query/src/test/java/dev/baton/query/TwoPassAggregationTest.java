@@ -38,12 +38,12 @@ final class TwoPassAggregationTest {
     List<TestEvent> events = generateEvents();
     appendEvents(events);
     AtomicBoolean hasSecondPass = new AtomicBoolean();
-    cluster.requestListener =
-        request -> {
-          if (request.operation() instanceof ShardOperation.CandidateAggregation
+    cluster.passListener =
+        operation -> {
+          if (operation instanceof ShardOperation.CandidateAggregation
               && !hasSecondPass.getAndSet(true)) {
-            cluster.appendEvents(
-                request.partitions().getFirst(), TestQueryCluster.ENVIRONMENT, events);
+            // The coordinator's node lacks partition 1, so its second scan has not begun.
+            cluster.appendEvents(1, TestQueryCluster.ENVIRONMENT, events);
           }
         };
     JsonNode spec =
@@ -91,7 +91,7 @@ final class TwoPassAggregationTest {
             .toList();
     appendEvents(events);
     List<ShardOperation> operations = new CopyOnWriteArrayList<>();
-    cluster.requestListener = request -> operations.add(request.operation());
+    cluster.passListener = operations::add;
     JsonNode spec =
         Json.parse(
             """

@@ -1,43 +1,44 @@
 package dev.baton.scan.aggregate;
 
+import dev.baton.scan.MemoryMeter;
 import java.util.Arrays;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One lazily created object for each cell. */
+/** One object for each cell, created when the cell gets its first value. */
 final class CellObjects<T> {
-  private static final int SAMPLE_COUNT = 1024;
+  static final int CELL_BYTES = Integer.BYTES;
 
-  private final Supplier<T> factory;
+  private final Function<MemoryMeter, T> factory;
+  private final int emptyObjectBytes;
+  private final MemoryMeter memory;
   private @Nullable T[] objects;
 
-  CellObjects(T[] emptyArray, Supplier<T> factory) {
+  CellObjects(
+      T[] emptyArray, Function<MemoryMeter, T> factory, int emptyObjectBytes, MemoryMeter memory) {
     this.objects = emptyArray;
     this.factory = factory;
+    this.emptyObjectBytes = emptyObjectBytes;
+    this.memory = memory;
   }
 
   T getOrCreate(int cell) {
     T object = objects[cell];
     if (object == null) {
-      object = factory.get();
+      memory.addBytes(emptyObjectBytes);
+      object = factory.apply(memory);
       objects[cell] = object;
     }
     return object;
   }
 
-  void resizeArray(int length) {
-    objects = Arrays.copyOf(objects, length);
+  /** Returns the cell's object for reading, or an empty one that is not retained. */
+  T getOrEmpty(int cell) {
+    T object = objects[cell];
+    return object == null ? factory.apply(memory) : object;
   }
 
-  /** Extrapolates from evenly spaced cells, because it runs after every row group. */
-  long estimateBytes(ToLongFunction<T> objectBytes) {
-    int stride = objects.length / SAMPLE_COUNT + 1;
-    long sampledBytes = 0;
-    for (int cell = stride / 2; cell < objects.length; cell += stride) {
-      T object = objects[cell];
-      sampledBytes += object == null ? 0 : objectBytes.applyAsLong(object);
-    }
-    return 4L * objects.length + sampledBytes * stride;
+  void resizeArray(int length) {
+    objects = Arrays.copyOf(objects, length);
   }
 }

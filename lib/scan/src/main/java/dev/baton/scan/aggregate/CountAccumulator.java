@@ -13,30 +13,30 @@ final class CountAccumulator extends Accumulator {
   private long[] counts = new long[0];
 
   @Override
-  public void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
+  void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
     for (int position = 0; position < rows.size(); position++) {
       counts[cells[position]] += weights[position];
     }
   }
 
   @Override
-  public void writeState(int cell, CodedOutputStream output) throws IOException {
+  void writeState(int cell, CodedOutputStream output) throws IOException {
     output.writeUInt64NoTag(counts[cell]);
   }
 
   @Override
-  public void mergeState(int cell, CodedInputStream input) throws IOException {
+  void mergeState(int cell, CodedInputStream input) throws IOException {
     counts[cell] += input.readUInt64();
   }
 
   @Override
-  public Object getResult(int cell, CalculationOperator op) {
+  Object getResult(int cell, CalculationOperator op) {
     return counts[cell];
   }
 
   @Override
-  public long estimateBytes() {
-    return 8L * counts.length;
+  int getCellBytes() {
+    return 8;
   }
 
   @Override

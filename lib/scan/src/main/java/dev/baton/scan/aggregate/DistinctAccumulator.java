@@ -8,6 +8,7 @@ import dev.baton.block.Block;
 import dev.baton.block.Column;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.ValueHashes;
 import java.io.IOException;
@@ -15,16 +16,18 @@ import java.io.IOException;
 /** COUNT_DISTINCT, which ignores weights. */
 final class DistinctAccumulator extends Accumulator {
 
-  private final CellObjects<DistinctCounter> counters =
-      new CellObjects<>(new DistinctCounter[0], DistinctCounter::new);
+  private final CellObjects<DistinctCounter> counters;
   private final byte[] field;
 
-  DistinctAccumulator(String field) {
+  DistinctAccumulator(String field, MemoryMeter memory) {
+    this.counters =
+        new CellObjects<>(
+            new DistinctCounter[0], DistinctCounter::new, DistinctCounter.EMPTY_BYTES, memory);
     this.field = field.getBytes(UTF_8);
   }
 
   @Override
-  public void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
+  void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
     for (Column column : block.findColumns(field)) {
       ColumnValues values = rows.readValues(column);
       long[] hashes = ValueHashes.hashValues(column, values);
@@ -37,23 +40,26 @@ final class DistinctAccumulator extends Accumulator {
   }
 
   @Override
-  public void writeState(int cell, CodedOutputStream output) throws IOException {
-    counters.getOrCreate(cell).writeState(output);
+  void writeState(int cell, CodedOutputStream output) throws IOException {
+    counters.getOrEmpty(cell).writeState(output);
   }
 
   @Override
-  public void mergeState(int cell, CodedInputStream input) throws IOException {
-    counters.getOrCreate(cell).mergeState(input);
+  void mergeState(int cell, CodedInputStream input) throws IOException {
+    long hashCount = input.readSInt64();
+    if (hashCount != 0) {
+      counters.getOrCreate(cell).mergeState(hashCount, input);
+    }
   }
 
   @Override
-  public Object getResult(int cell, CalculationOperator op) {
-    return counters.getOrCreate(cell).getCount();
+  Object getResult(int cell, CalculationOperator op) {
+    return counters.getOrEmpty(cell).getCount();
   }
 
   @Override
-  public long estimateBytes() {
-    return counters.estimateBytes(DistinctCounter::estimateBytes);
+  int getCellBytes() {
+    return CellObjects.CELL_BYTES;
   }
 
   @Override

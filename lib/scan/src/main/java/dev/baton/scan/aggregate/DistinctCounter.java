@@ -3,6 +3,7 @@ package dev.baton.scan.aggregate;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,18 @@ import org.jspecify.annotations.Nullable;
  * relative standard error of 0.6%. The result does not depend on the order of additions and merges.
  */
 final class DistinctCounter {
+  static final int EMPTY_BYTES = 24 + LongIndex.EMPTY_BYTES;
   private static final int MAX_EXACT_COUNT = 2048;
   private static final int PRECISION = 14;
 
-  private LongIndex hashes = new LongIndex();
+  private final MemoryMeter memory;
+  private LongIndex hashes;
   private @Nullable UltraLogLog sketch;
+
+  DistinctCounter(MemoryMeter memory) {
+    this.memory = memory;
+    this.hashes = new LongIndex(memory);
+  }
 
   void addHash(long hash) {
     if (sketch != null) {
@@ -29,10 +37,6 @@ final class DistinctCounter {
     return sketch == null ? hashes.size() : Math.round(sketch.getDistinctCountEstimate());
   }
 
-  long estimateBytes() {
-    return 24 + hashes.estimateBytes() + (sketch == null ? 0 : 1 << PRECISION);
-  }
-
   void writeState(CodedOutputStream output) throws IOException {
     output.writeSInt64NoTag(sketch == null ? hashes.size() : -1);
     for (int id = 0; id < hashes.size(); id++) {
@@ -43,8 +47,8 @@ final class DistinctCounter {
     }
   }
 
-  void mergeState(CodedInputStream input) throws IOException {
-    long hashCount = input.readSInt64();
+  /** Adds the rest of a state that begins with {@code hashCount}. */
+  void mergeState(long hashCount, CodedInputStream input) throws IOException {
     for (long index = 0; index < hashCount; index++) {
       addHash(input.readFixed64());
     }
@@ -55,11 +59,13 @@ final class DistinctCounter {
 
   private UltraLogLog convertToSketch() {
     if (sketch == null) {
+      memory.addBytes(1 << PRECISION);
       sketch = UltraLogLog.create(PRECISION);
       for (int id = 0; id < hashes.size(); id++) {
         sketch.add(hashes.getKey(id));
       }
-      hashes = new LongIndex();
+      hashes.releaseMemory();
+      hashes = new LongIndex(memory);
     }
     return sketch;
   }

@@ -2,6 +2,7 @@ package dev.baton.scan.aggregate;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * under 1% above that. Results do not depend on the order of additions and merges.
  */
 final class Distribution {
+  static final int EMPTY_BYTES = 80;
   private static final int MAX_EXACT_COUNT = 256;
 
   private record Sample(double value, long weight) {}
+
+  private final MemoryMeter memory;
 
   /** Pairs of a value's bits and its weight. */
   private long[] samples = new long[2];
@@ -26,6 +30,10 @@ final class Distribution {
   private @Nullable LogHistogram histogram;
   private double minimum = Double.POSITIVE_INFINITY;
   private double maximum = Double.NEGATIVE_INFINITY;
+
+  Distribution(MemoryMeter memory) {
+    this.memory = memory;
+  }
 
   void addValue(double value, long weight) {
     extendRange(value);
@@ -75,8 +83,11 @@ final class Distribution {
     }
   }
 
-  long estimateBytes() {
-    return 64 + 8L * samples.length + (histogram == null ? 0 : histogram.estimateBytes());
+  /** Returns each value, or the middle of its bin, as a bucket without width. */
+  List<HeatmapBucket> listValues() {
+    return listSamples().stream()
+        .map(sample -> new HeatmapBucket(sample.value(), sample.value(), sample.weight()))
+        .toList();
   }
 
   void writeState(CodedOutputStream output) throws IOException {
@@ -94,8 +105,8 @@ final class Distribution {
     histogram.writeState(output);
   }
 
-  void mergeState(CodedInputStream input) throws IOException {
-    long count = input.readSInt64();
+  /** Adds the rest of a state that begins with {@code count}. */
+  void mergeState(long count, CodedInputStream input) throws IOException {
     for (long index = 0; index < count; index++) {
       addValue(input.readDouble(), input.readUInt64());
     }
@@ -126,6 +137,7 @@ final class Distribution {
       return;
     }
     if (2 * sampleCount == samples.length) {
+      memory.addBytes((long) Long.BYTES * samples.length);
       samples = Arrays.copyOf(samples, samples.length * 2);
     }
     samples[2 * sampleCount] = Double.doubleToRawLongBits(value);
@@ -134,10 +146,11 @@ final class Distribution {
 
   private LogHistogram convertToHistogram() {
     if (histogram == null) {
-      histogram = new LogHistogram();
+      histogram = new LogHistogram(memory);
       for (int index = 0; index < sampleCount; index++) {
         addValue(getSampleValue(index), samples[2 * index + 1]);
       }
+      memory.addBytes((long) -Long.BYTES * samples.length);
       samples = new long[0];
       sampleCount = 0;
     }

@@ -4,16 +4,22 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The percentiles and HEATMAP. */
-final class DistributionAccumulator extends NumberAccumulator {
-  private final CellObjects<Distribution> distributions =
-      new CellObjects<>(new Distribution[0], Distribution::new);
+class DistributionAccumulator extends NumberAccumulator {
+  private final CellObjects<Distribution> distributions;
 
-  DistributionAccumulator(String field) {
+  DistributionAccumulator(String field, MemoryMeter memory) {
     super(field);
+    distributions =
+        new CellObjects<>(new Distribution[0], Distribution::new, Distribution.EMPTY_BYTES, memory);
+  }
+
+  final Distribution getDistribution(int cell) {
+    return distributions.getOrEmpty(cell);
   }
 
   @Override
@@ -39,31 +45,34 @@ final class DistributionAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public void writeState(int cell, CodedOutputStream output) throws IOException {
-    distributions.getOrCreate(cell).writeState(output);
+  void writeState(int cell, CodedOutputStream output) throws IOException {
+    getDistribution(cell).writeState(output);
   }
 
   @Override
-  public void mergeState(int cell, CodedInputStream input) throws IOException {
-    distributions.getOrCreate(cell).mergeState(input);
+  void mergeState(int cell, CodedInputStream input) throws IOException {
+    long count = input.readSInt64();
+    if (count != 0) {
+      distributions.getOrCreate(cell).mergeState(count, input);
+    }
   }
 
   @Override
-  public @Nullable Object getResult(int cell, CalculationOperator op) {
-    Distribution distribution = distributions.getOrCreate(cell);
+  @Nullable Object getResult(int cell, CalculationOperator op) {
+    Distribution distribution = getDistribution(cell);
     return op == CalculationOperator.HEATMAP
         ? distribution.getHeatmap()
         : distribution.getPercentile(op.permille());
   }
 
   @Override
-  public void trimState(int cell) {
-    distributions.getOrCreate(cell).trimHistogram();
+  void trimState(int cell) {
+    getDistribution(cell).trimHistogram();
   }
 
   @Override
-  public long estimateBytes() {
-    return distributions.estimateBytes(Distribution::estimateBytes);
+  int getCellBytes() {
+    return CellObjects.CELL_BYTES;
   }
 
   @Override

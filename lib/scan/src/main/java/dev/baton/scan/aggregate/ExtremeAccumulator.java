@@ -39,7 +39,7 @@ final class ExtremeAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public void writeState(int cell, CodedOutputStream output) throws IOException {
+  void writeState(int cell, CodedOutputStream output) throws IOException {
     output.write(typeFlags[cell]);
     if ((typeFlags[cell] & HAS_LONG) != 0) {
       output.writeSInt64NoTag(longs[cell]);
@@ -50,7 +50,7 @@ final class ExtremeAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public void mergeState(int cell, CodedInputStream input) throws IOException {
+  void mergeState(int cell, CodedInputStream input) throws IOException {
     byte flags = input.readRawByte();
     if ((flags & HAS_LONG) != 0) {
       addLong(cell, input.readSInt64());
@@ -61,7 +61,7 @@ final class ExtremeAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public @Nullable Object getResult(int cell, CalculationOperator op) {
+  @Nullable Object getResult(int cell, CalculationOperator op) {
     if (typeFlags[cell] == 0) {
       return null;
     }
@@ -74,8 +74,8 @@ final class ExtremeAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public long estimateBytes() {
-    return 17L * typeFlags.length;
+  int getCellBytes() {
+    return 17;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.baton.scan.aggregate;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,11 @@ final class LogHistogram {
   private static final int PAGE_SHIFT = 52;
   private static final int BIN_SHIFT = 46;
   private static final int PAGE_LENGTH = 1 << (PAGE_SHIFT - BIN_SHIFT);
+
+  private static final int EMPTY_BYTES = 320;
+
+  /** A page and its share of the table. */
+  private static final int PAGE_BYTES = 40 + Long.BYTES * PAGE_LENGTH;
 
   private static final int SIGN_MASK = 1 << 11;
 
@@ -43,6 +49,12 @@ final class LogHistogram {
 
   private long[][] pages = new long[slots.length][];
   private int pageCount;
+  private final MemoryMeter memory;
+
+  LogHistogram(MemoryMeter memory) {
+    memory.addBytes(EMPTY_BYTES);
+    this.memory = memory;
+  }
 
   void addValue(double value, long weight) {
     // Adding 0.0 turns a negative zero into zero.
@@ -99,10 +111,6 @@ final class LogHistogram {
     }
   }
 
-  long estimateBytes() {
-    return 8L * slots.length + (16 + 8L * PAGE_LENGTH) * pageCount;
-  }
-
   void writeState(CodedOutputStream output) throws IOException {
     output.writeUInt32NoTag(pageCount);
     for (int slot = 0; slot < slots.length; slot++) {
@@ -140,6 +148,7 @@ final class LogHistogram {
       slots[slot] = 0;
     }
     pageCount -= numbers.size();
+    memory.addBytes((long) -PAGE_BYTES * numbers.size());
     rebuildTable(2 * MAX_TRIMMED_PAGE_COUNT);
   }
 
@@ -157,6 +166,7 @@ final class LogHistogram {
   }
 
   private long[] createPage(int number) {
+    memory.addBytes(PAGE_BYTES);
     if (++pageCount > slots.length * 3 / 4) {
       rebuildTable(slots.length * 2);
     }

@@ -15,7 +15,7 @@ abstract class NumberAccumulator extends Accumulator {
   }
 
   @Override
-  public final void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
+  final void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
     rows.readNumbers(
         block,
         field,

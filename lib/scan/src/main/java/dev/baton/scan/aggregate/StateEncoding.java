@@ -5,7 +5,9 @@ import com.google.protobuf.CodedOutputStream;
 import dev.baton.common.CorruptDataException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /**
  * Converts aggregate state to and from bytes, with protobuf's encodings of numbers and no field
@@ -30,22 +32,30 @@ public final class StateEncoding {
 
   public static byte[] encodeState(StateWriter writer) {
     ByteArrayOutputStream state = new ByteArrayOutputStream();
-    CodedOutputStream output = CodedOutputStream.newInstance(state, BUFFER_BYTES);
+    writeState(state, writer);
+    return state.toByteArray();
+  }
+
+  public static void writeState(OutputStream target, StateWriter writer) {
+    CodedOutputStream output = CodedOutputStream.newInstance(target, BUFFER_BYTES);
     try {
       writer.writeState(output);
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return state.toByteArray();
   }
 
   public static void decodeState(byte[] state, StateReader reader) {
+    decodeState(ByteBuffer.wrap(state), reader);
+  }
+
+  public static void decodeState(ByteBuffer state, StateReader reader) {
     try {
       reader.readState(CodedInputStream.newInstance(state));
     } catch (IOException e) {
       throw new CorruptDataException(
-          "aggregate state of " + state.length + " bytes is truncated", e);
+          "aggregate state of " + state.remaining() + " bytes is truncated", e);
     }
   }
 }

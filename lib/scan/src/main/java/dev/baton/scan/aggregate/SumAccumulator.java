@@ -51,8 +51,17 @@ final class SumAccumulator extends NumberAccumulator {
     }
   }
 
+  void addNumber(int cell, Number value) {
+    totalWeights[cell]++;
+    if (value instanceof Long integer) {
+      addInteger(cell, integer);
+    } else {
+      realSums[cell] += value.doubleValue();
+    }
+  }
+
   @Override
-  public void writeState(int cell, CodedOutputStream output) throws IOException {
+  void writeState(int cell, CodedOutputStream output) throws IOException {
     output.writeUInt64NoTag(totalWeights[cell]);
     output.writeSInt64NoTag(integerSums[cell]);
     // As a varint, the zero of an integer field takes one byte.
@@ -60,14 +69,14 @@ final class SumAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public void mergeState(int cell, CodedInputStream input) throws IOException {
+  void mergeState(int cell, CodedInputStream input) throws IOException {
     totalWeights[cell] += input.readUInt64();
     addInteger(cell, input.readSInt64());
     realSums[cell] += Double.longBitsToDouble(input.readUInt64());
   }
 
   @Override
-  public @Nullable Object getResult(int cell, CalculationOperator op) {
+  @Nullable Object getResult(int cell, CalculationOperator op) {
     if (totalWeights[cell] == 0) {
       return null;
     }
@@ -79,8 +88,8 @@ final class SumAccumulator extends NumberAccumulator {
   }
 
   @Override
-  public long estimateBytes() {
-    return 24L * totalWeights.length;
+  int getCellBytes() {
+    return 24;
   }
 
   @Override

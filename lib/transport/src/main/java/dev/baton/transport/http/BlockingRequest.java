@@ -5,6 +5,8 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +19,8 @@ final class BlockingRequest implements BodyReceiver {
   /** Charged for each request, so that the memory budget also bounds the number of threads. */
   private static final int OVERHEAD_BYTES = 8 << 10;
 
-  private record BufferedRequest(RequestHead head, byte[] body) implements HttpRequest {
+  private record BufferedRequest(RequestHead head, byte[] body, CompletionStage<Void> abandonment)
+      implements HttpRequest {
     @Override
     public @Nullable String header(String name) {
       return head.header(name);
@@ -38,6 +41,7 @@ final class BlockingRequest implements BodyReceiver {
   private final Function<HttpRequest, HttpResponse> handler;
   private final Consumer<HttpResponse> responder;
   private final Semaphore availableBytes;
+  private final CompletableFuture<Void> abandonment = new CompletableFuture<>();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
   BlockingRequest(
@@ -74,9 +78,14 @@ final class BlockingRequest implements BodyReceiver {
     releaseMemory();
   }
 
+  @Override
+  public void onAbandonment() {
+    abandonment.complete(null);
+  }
+
   private HttpResponse runHandler() {
     try {
-      return handler.apply(new BufferedRequest(head, body.toByteArray()));
+      return handler.apply(new BufferedRequest(head, body.toByteArray(), abandonment));
     } catch (Throwable failure) {
       return HttpErrors.toJsonResponse(HttpErrors.classifyFailure(failure));
     } finally {

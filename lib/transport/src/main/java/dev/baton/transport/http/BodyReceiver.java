@@ -3,7 +3,7 @@ package dev.baton.transport.http;
 import java.nio.ByteBuffer;
 
 /**
- * Receives a request body on a network thread. The last call is exactly one of {@link #onEnd} and
+ * Receives a request body on a network thread. The body ends with exactly one of {@link #onEnd} and
  * {@link #onAbort}.
  */
 public interface BodyReceiver {
@@ -31,4 +31,7 @@ public interface BodyReceiver {
 
   /** The request was answered, reset or disconnected before its body was complete. */
   void onAbort();
+
+  /** After {@link #onEnd}: the client has left without the response. */
+  default void onAbandonment() {}
 }

@@ -19,6 +19,10 @@ final class Exchange {
   private final ChannelHandlerContext context;
   private final Consumer<HttpResponse> responseWriter;
   private @Nullable BodyReceiver receiver;
+
+  /** Has the whole body, and has not answered. */
+  private @Nullable BodyReceiver runningHandler;
+
   private @Nullable CharSequence contentType;
   private boolean isRequestEnded;
   private boolean isAnswered;
@@ -59,6 +63,7 @@ final class Exchange {
     BodyReceiver ended = receiver;
     receiver = null;
     if (ended != null) {
+      runningHandler = ended;
       try {
         ended.onEnd();
       } catch (RuntimeException e) {
@@ -67,8 +72,17 @@ final class Exchange {
     }
   }
 
-  /** Has no effect once the receiver has had its last call. */
-  void abortBody() {
+  /** Tells the handler that its connection or stream is closed. */
+  void abandonRequest() {
+    abortBody();
+    if (runningHandler != null) {
+      runningHandler.onAbandonment();
+      runningHandler = null;
+    }
+  }
+
+  /** Has no effect once the body has ended. */
+  private void abortBody() {
     BodyReceiver aborted = receiver;
     receiver = null;
     if (aborted != null) {
@@ -115,6 +129,7 @@ final class Exchange {
       context.executor().execute(() -> sendResponse(response));
     } else if (!isAnswered) {
       isAnswered = true;
+      runningHandler = null;
       abortBody();
       try {
         responseWriter.accept(response);

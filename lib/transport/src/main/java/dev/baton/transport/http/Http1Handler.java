@@ -59,7 +59,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (exchange != null) {
-      exchange.abortBody();
+      exchange.abandonRequest();
     }
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();

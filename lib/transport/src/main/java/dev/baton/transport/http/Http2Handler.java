@@ -185,7 +185,7 @@ final class Http2Handler extends Http2ConnectionHandler {
     public void onStreamClosed(Http2Stream stream) {
       Exchange exchange = exchanges.remove(stream.id());
       if (exchange != null) {
-        exchange.abortBody();
+        exchange.abandonRequest();
       }
     }
 

@@ -15,6 +15,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,24 @@ class Http1Test {
     assertThat(sendGet("/items/a%2Fb+%C3%A9é?q=x+y")).endsWith("a/b+éé|x y|close");
     assertThat(sendGet("/items/all/")).endsWith("literal");
     assertThat(sendGet("/items/%zz")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void handlerLearnsThatItsClientHasDisconnected() throws Exception {
+    CompletableFuture<CompletionStage<Void>> abandonment = new CompletableFuture<>();
+    server.addRoute(
+        "GET",
+        "/wait",
+        request -> {
+          abandonment.complete(request.abandonment());
+          request.abandonment().toCompletableFuture().join();
+          return createText("unread");
+        });
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      socket.getOutputStream().write("GET /wait HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(abandonment.get(30, TimeUnit.SECONDS)).isNotDone();
+    }
+    abandonment.get().toCompletableFuture().get(30, TimeUnit.SECONDS);
   }
 
   @Test

@@ -3,11 +3,16 @@ package dev.baton.query.collector;
 import dev.baton.block.Block;
 import dev.baton.query.grouping.GroupTable;
 import dev.baton.query.grouping.ResultWriter;
+import dev.baton.query.limits.TaskMemory;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
 import dev.baton.query.spec.Ranking;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.aggregate.StateEncoding;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -22,13 +27,16 @@ final class AggregationCollector implements Collector {
   private final ScopeFilter scope;
   private final ShardOperation.Aggregation aggregation;
   private final GroupTable table;
+  private final TaskMemory memory;
   private boolean needsTwoPasses;
   private int uncheckedRowCount;
 
-  AggregationCollector(ScopeFilter scope, ShardOperation.Aggregation aggregation) {
+  AggregationCollector(
+      ScopeFilter scope, ShardOperation.Aggregation aggregation, TaskMemory memory) {
+    this.memory = memory;
     this.scope = scope;
     this.aggregation = aggregation;
-    this.table = new GroupTable(aggregation.grouping());
+    this.table = new GroupTable(aggregation.grouping(), scope.range(), false, memory);
   }
 
   @Override
@@ -40,7 +48,7 @@ final class AggregationCollector implements Collector {
           !aggregation.isSinglePass()
               && ranking.hasAdditiveOrder()
               && table.groupCount() > 2 * ranking.limit()
-              && table.estimateBytes() > MAX_SINGLE_PASS_BYTES;
+              && memory.usedBytes() > MAX_SINGLE_PASS_BYTES;
     }
     if (!needsTwoPasses) {
       Block block = stored.openBlock();
@@ -52,15 +60,17 @@ final class AggregationCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return needsTwoPasses ? new byte[0] : table.toBytes();
+  public void writePartial(OutputStream output) throws IOException {
+    if (!needsTwoPasses) {
+      StateEncoding.writeState(output, table::writeState);
+    }
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    needsTwoPasses |= partial.length == 0;
+  public void mergePartial(ByteBuffer partial) {
+    needsTwoPasses |= !partial.hasRemaining();
     if (!needsTwoPasses) {
-      table.mergeBytes(partial);
+      StateEncoding.decodeState(partial, table::mergeState);
     }
   }
 
@@ -70,10 +80,5 @@ final class AggregationCollector implements Collector {
         ? new PassResult.NextPass(new ShardOperation.GroupCounting(aggregation))
         : new PassResult.Answer(
             coverage, new ResultWriter(table, aggregation.ranking())::writeResults);
-  }
-
-  @Override
-  public long estimateBytes() {
-    return table.estimateBytes();
   }
 }

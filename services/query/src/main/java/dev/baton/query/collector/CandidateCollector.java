@@ -11,7 +11,12 @@ import dev.baton.query.grouping.ResultWriter;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.aggregate.StateEncoding;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +40,16 @@ final class CandidateCollector implements Collector {
    */
   private final boolean[] hashPrefixes = new boolean[1 << PREFIX_BITS];
 
-  CandidateCollector(ScopeFilter scope, ShardOperation.CandidateAggregation candidates) {
+  CandidateCollector(
+      ScopeFilter scope, ShardOperation.CandidateAggregation candidates, MemoryMeter memory) {
+    memory.addBytes(hashPrefixes.length);
     this.scope = scope;
     this.candidates = candidates;
     this.endSequences =
         candidates.coverage().stream()
             .collect(Collectors.toMap(Coverage::partition, Coverage::sequence));
     this.hasher = new GroupHasher(candidates.aggregation().grouping().breakdowns());
-    this.table = new GroupTable(candidates.aggregation().grouping());
+    this.table = new GroupTable(candidates.aggregation().grouping(), scope.range(), false, memory);
     for (long hash : candidates.groupHashes()) {
       hashPrefixes[getPrefix(hash)] = true;
     }
@@ -70,13 +77,13 @@ final class CandidateCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return table.toBytes();
+  public void writePartial(OutputStream output) throws IOException {
+    StateEncoding.writeState(output, table::writeState);
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    table.mergeBytes(partial);
+  public void mergePartial(ByteBuffer partial) {
+    StateEncoding.decodeState(partial, table::mergeState);
   }
 
   @Override
@@ -89,11 +96,6 @@ final class CandidateCollector implements Collector {
     }
     return new PassResult.Answer(
         candidates.coverage(), new ResultWriter(table, query.ranking())::writeResults);
-  }
-
-  @Override
-  public long estimateBytes() {
-    return table.estimateBytes();
   }
 
   private boolean isCandidate(long hash) {

@@ -3,11 +3,15 @@ package dev.baton.query.collector;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
  * Computes one operation. On a shard's node it takes blocks and yields a partial result; on the
- * coordinator it takes partial results and yields the pass's result. Used by one thread at a time.
+ * coordinator it takes partial results and yields the pass's result. It reserves its state before
+ * allocating it. Used by one thread at a time.
  */
 public interface Collector {
   /**
@@ -24,12 +28,10 @@ public interface Collector {
     return false;
   }
 
-  byte[] encodePartial();
+  void writePartial(OutputStream output) throws IOException;
 
-  void mergePartial(byte[] partial);
+  void mergePartial(ByteBuffer partial);
 
   /** Returns the result of the merged partial results, which together have {@code coverage}. */
   PassResult finishPass(List<Coverage> coverage);
-
-  long estimateBytes();
 }

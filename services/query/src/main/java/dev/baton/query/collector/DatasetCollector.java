@@ -3,12 +3,14 @@ package dev.baton.query.collector;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.block.Block;
 import dev.baton.block.StringDictionary;
-import dev.baton.common.Json;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -29,12 +31,15 @@ final class DatasetCollector implements Collector {
     }
   }
 
-  private static final int ENTRY_BYTES = 256;
+  private static final int ENTRY_BYTES = 160;
 
   private final Map<String, Summary> datasets = new TreeMap<>();
   private final ScopeFilter scope;
 
-  DatasetCollector(ScopeFilter scope) {
+  private final MemoryMeter memory;
+
+  DatasetCollector(ScopeFilter scope, MemoryMeter memory) {
+    this.memory = memory;
     this.scope = scope;
   }
 
@@ -62,13 +67,13 @@ final class DatasetCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return Json.toBytes(datasets.values());
+  public void writePartial(OutputStream output) throws IOException {
+    JsonPartials.writeElements(output, datasets.values().iterator());
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    Arrays.stream(Json.parse(partial, Summary[].class)).forEach(this::addSummary);
+  public void mergePartial(ByteBuffer partial) {
+    JsonPartials.readElements(partial, Summary.class, this::addSummary);
   }
 
   @Override
@@ -86,15 +91,14 @@ final class DatasetCollector implements Collector {
                     summary.name(),
                     summary.eventCount(),
                     Instant.EPOCH.plusNanos(summary.lastTimeNs()).toString()))
-            .toList());
-  }
-
-  @Override
-  public long estimateBytes() {
-    return (long) ENTRY_BYTES * datasets.size();
+            .iterator());
   }
 
   private void addSummary(Summary summary) {
-    datasets.merge(DatasetFilter.foldName(summary.name()), summary, Summary::merge);
+    String key = DatasetFilter.foldName(summary.name());
+    if (!datasets.containsKey(key)) {
+      memory.addBytes(ENTRY_BYTES + 2L * Character.BYTES * key.length());
+    }
+    datasets.merge(key, summary, Summary::merge);
   }
 }

@@ -6,11 +6,13 @@ import dev.baton.common.MemoryPool;
 import dev.baton.query.protocol.Frames;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** One page of a partition's events, in sequence order. */
 final class ExportCollector implements Collector {
@@ -19,11 +21,13 @@ final class ExportCollector implements Collector {
       Math.min(24 << 20, MemoryPool.QUERIES.limitBytes() / 32);
 
   private final int limit;
+  private final MemoryMeter memory;
   private final List<byte[]> events = new ArrayList<>();
   private long nextSequence;
   private long byteCount;
 
-  ExportCollector(long fromSequence, int limit) {
+  ExportCollector(long fromSequence, int limit, MemoryMeter memory) {
+    this.memory = memory;
     this.nextSequence = fromSequence;
     this.limit = limit;
   }
@@ -35,6 +39,7 @@ final class ExportCollector implements Collector {
     for (int row = renderer.addresses().findFirstRow(nextSequence); row < rowCount; row++) {
       events.add(renderer.renderEvent(row));
       byteCount += events.getLast().length;
+      memory.addBytes(events.getLast().length);
       nextSequence = renderer.addresses().getSequence(row) + 1;
       if (events.size() == limit || byteCount >= MAX_PAGE_BYTES) {
         return false;
@@ -44,16 +49,20 @@ final class ExportCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return Frames.joinFrames(
-        Stream.concat(events.stream(), Stream.of(Json.toBytes(nextSequence))).toList());
+  public void writePartial(OutputStream output) throws IOException {
+    for (byte[] event : events) {
+      Frames.writeFrame(output, event);
+    }
+    Frames.writeFrame(output, Json.toBytes(nextSequence));
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    events.addAll(Frames.splitFrames(partial));
+  public void mergePartial(ByteBuffer partial) {
+    memory.addBytes(partial.remaining());
+    while (partial.hasRemaining()) {
+      events.add(Frames.readFrame(partial));
+    }
     nextSequence = Json.parse(events.removeLast(), Long.class);
-    byteCount += partial.length;
   }
 
   @Override
@@ -64,10 +73,5 @@ final class ExportCollector implements Collector {
   private void writeAnswer(JsonGenerator json) throws IOException {
     EventRenderer.writeEvents(json, events);
     json.writeNumberField("next_sequence", nextSequence);
-  }
-
-  @Override
-  public long estimateBytes() {
-    return byteCount;
   }
 }

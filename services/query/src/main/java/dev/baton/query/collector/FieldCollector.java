@@ -4,13 +4,15 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.block.Block;
 import dev.baton.block.Column;
 import dev.baton.block.ValueType;
-import dev.baton.common.Json;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.NestedFields;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
-import java.util.HashMap;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,9 +26,12 @@ final class FieldCollector implements Collector {
   private static final int ENTRY_BYTES = 256;
 
   private final ScopeFilter scope;
-  private final Map<String, Set<String>> typesByField = new HashMap<>();
+  private final Map<String, Set<String>> typesByField = new TreeMap<>();
 
-  FieldCollector(ScopeFilter scope) {
+  private final MemoryMeter memory;
+
+  FieldCollector(ScopeFilter scope, MemoryMeter memory) {
+    this.memory = memory;
     this.scope = scope;
   }
 
@@ -47,15 +52,16 @@ final class FieldCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return Json.toBytes(listFields());
+  public void writePartial(OutputStream output) throws IOException {
+    JsonPartials.writeElements(output, iterateFields());
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    for (Field field : Json.parse(partial, Field[].class)) {
-      field.types().forEach(type -> addType(field.keyName(), type));
-    }
+  public void mergePartial(ByteBuffer partial) {
+    JsonPartials.readElements(
+        partial,
+        Field.class,
+        field -> field.types().forEach(type -> addType(field.keyName(), type.intern())));
   }
 
   @Override
@@ -64,21 +70,20 @@ final class FieldCollector implements Collector {
   }
 
   private void writeAnswer(JsonGenerator json) throws IOException {
-    json.writeObjectField("columns", listFields());
-  }
-
-  @Override
-  public long estimateBytes() {
-    return (long) ENTRY_BYTES * typesByField.size();
+    json.writeObjectField("columns", iterateFields());
   }
 
   private void addType(String name, String type) {
+    if (!typesByField.containsKey(name)) {
+      memory.addBytes(ENTRY_BYTES + (long) Character.BYTES * name.length());
+    }
     typesByField.computeIfAbsent(name, _ -> new TreeSet<>()).add(type);
   }
 
-  private List<Field> listFields() {
-    return new TreeMap<>(typesByField)
-        .entrySet().stream().map(entry -> new Field(entry.getKey(), entry.getValue())).toList();
+  private Iterator<Field> iterateFields() {
+    return typesByField.entrySet().stream()
+        .map(entry -> new Field(entry.getKey(), entry.getValue()))
+        .iterator();
   }
 
   private static String formatType(ValueType type) {

@@ -7,7 +7,11 @@ import dev.baton.query.grouping.RankBound;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -25,9 +29,11 @@ final class GroupCountCollector implements Collector {
   private final ShardOperation.Aggregation aggregation;
   private final GroupHasher hasher;
   private final RankBound bound;
-  private final GroupCounter counter = new GroupCounter();
+  private final GroupCounter counter;
 
-  GroupCountCollector(ScopeFilter scope, ShardOperation.Aggregation aggregation) {
+  GroupCountCollector(
+      ScopeFilter scope, ShardOperation.Aggregation aggregation, MemoryMeter memory) {
+    this.counter = new GroupCounter(memory);
     this.scope = scope;
     this.aggregation = aggregation;
     this.bound = new RankBound(aggregation.grouping(), aggregation.ranking());
@@ -52,13 +58,13 @@ final class GroupCountCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return counter.toBytes();
+  public void writePartial(OutputStream output) throws IOException {
+    counter.writeEntries(output);
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    counter.mergeBytes(partial);
+  public void mergePartial(ByteBuffer partial) {
+    counter.mergeEntries(partial);
   }
 
   @Override
@@ -72,10 +78,5 @@ final class GroupCountCollector implements Collector {
             heaviest.hashes().stream().mapToLong(Long::longValue).toArray(),
             heaviest.excludedWeight(),
             coverage));
-  }
-
-  @Override
-  public long estimateBytes() {
-    return counter.estimateBytes();
   }
 }

@@ -1,10 +1,11 @@
 package dev.baton.query.collector;
 
+import dev.baton.query.limits.TaskMemory;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.EventScope;
 import dev.baton.scan.DatasetFilter;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Which blocks an operation reads, in what order, and into what. */
 public record ScanPlan(
@@ -12,7 +13,7 @@ public record ScanPlan(
     long minTimeNs,
     long maxTimeNs,
     BlockOrder order,
-    Supplier<Collector> collectorFactory) {
+    Function<TaskMemory, Collector> collectorFactory) {
   /** The order in which a collector needs its blocks. */
   public enum BlockOrder {
     ANY,
@@ -26,22 +27,25 @@ public record ScanPlan(
           ofScope(
               aggregation.scope(),
               BlockOrder.ANY,
-              scope -> new AggregationCollector(scope, aggregation));
+              (scope, memory) -> new AggregationCollector(scope, aggregation, memory));
       case ShardOperation.GroupCounting counting ->
           ofScope(
               counting.aggregation().scope(),
               BlockOrder.ANY,
-              scope -> new GroupCountCollector(scope, counting.aggregation()));
+              (scope, memory) -> new GroupCountCollector(scope, counting.aggregation(), memory));
       case ShardOperation.CandidateAggregation candidates ->
           ofScope(
               candidates.aggregation().scope(),
               BlockOrder.ANY,
-              scope -> new CandidateCollector(scope, candidates));
+              (scope, memory) -> new CandidateCollector(scope, candidates, memory));
+      case ShardOperation.MetricAggregation metrics -> ofMetrics(metrics.aggregation());
+      case ShardOperation.NameCheck check -> ofOperation(check.operation()).withNameCheck(check);
       case ShardOperation.Search search ->
           ofScope(
               search.scope(),
               BlockOrder.NEWEST_FIRST,
-              scope -> new SearchCollector(scope, search.limit(), search.oldestFirst()));
+              (scope, memory) ->
+                  new SearchCollector(scope, search.limit(), search.oldestFirst(), memory));
       case ShardOperation.DatasetListing listing ->
           ofScope(
               EventScope.matchingAll(DatasetFilter.ALL_DATASETS, listing.range()),
@@ -58,14 +62,34 @@ public record ScanPlan(
               Long.MIN_VALUE,
               Long.MAX_VALUE,
               BlockOrder.SEQUENCE,
-              () -> new ExportCollector(export.fromSequence(), export.limit()));
+              memory -> new ExportCollector(export.fromSequence(), export.limit(), memory));
     };
   }
 
   private static ScanPlan ofScope(
-      EventScope scope, BlockOrder order, Function<ScopeFilter, Collector> factory) {
+      EventScope scope, BlockOrder order, BiFunction<ScopeFilter, TaskMemory, Collector> factory) {
     ScopeFilter filter = ScopeFilter.compile(scope);
     return new ScanPlan(
-        0, filter.minTimeNs(), filter.maxTimeNs(), order, () -> factory.apply(filter));
+        0, filter.minTimeNs(), filter.maxTimeNs(), order, memory -> factory.apply(filter, memory));
+  }
+
+  private static ScanPlan ofMetrics(ShardOperation.Aggregation aggregation) {
+    ScopeFilter filter = ScopeFilter.compile(aggregation.scope());
+    long minTimeNs = filter.withRange(MetricCollector.extendRange(filter.range())).minTimeNs();
+    return new ScanPlan(
+        0,
+        minTimeNs,
+        filter.maxTimeNs(),
+        BlockOrder.ANY,
+        memory -> new MetricCollector(filter, aggregation, memory));
+  }
+
+  private ScanPlan withNameCheck(ShardOperation.NameCheck check) {
+    return new ScanPlan(
+        fromSequence,
+        minTimeNs,
+        maxTimeNs,
+        order,
+        memory -> new NameCollector(check, collectorFactory.apply(memory)));
   }
 }

@@ -11,13 +11,23 @@ import java.util.concurrent.TimeUnit;
 /** An {@link EventScope}, compiled. Immutable. */
 record ScopeFilter(long minTimeNs, long maxTimeNs, TimeRange range, RowFilter filter) {
   static ScopeFilter compile(EventScope scope) {
-    // The conversions saturate, as does the time column.
-    long endNs = TimeUnit.SECONDS.toNanos(scope.range().endSeconds());
-    return new ScopeFilter(
-        TimeUnit.SECONDS.toNanos(scope.range().startSeconds()),
-        endNs == Long.MAX_VALUE || endNs == Long.MIN_VALUE ? endNs : endNs - 1,
+    return of(
         scope.range(),
         RowFilter.compile(DatasetFilter.of(scope.dataset()), scope.filters(), scope.combination()));
+  }
+
+  private static ScopeFilter of(TimeRange range, RowFilter filter) {
+    // The conversions saturate, as does the time column.
+    long endNs = TimeUnit.SECONDS.toNanos(range.endSeconds());
+    return new ScopeFilter(
+        TimeUnit.SECONDS.toNanos(range.startSeconds()),
+        endNs == Long.MAX_VALUE || endNs == Long.MIN_VALUE ? endNs : endNs - 1,
+        range,
+        filter);
+  }
+
+  ScopeFilter withRange(TimeRange otherRange) {
+    return of(otherRange, filter);
   }
 
   void selectRows(Block block, RowSelection rows) {

@@ -7,23 +7,27 @@ import dev.baton.common.Json;
 import dev.baton.query.protocol.Frames;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The newest matching events. It keeps one more than the limit, to tell whether the answer is
  * truncated, and renders only those that it kept.
  */
 final class SearchCollector implements Collector {
-  private static final int CANDIDATE_BYTES = 48;
+  /** A candidate, and later its entry among the rendered events. */
+  private static final int CANDIDATE_BYTES = 96;
+
   private static final long MAX_EVENT_BYTES = 32 << 20;
 
   private record Candidate(long timeNs, int partition, StoredBlock stored, int row) {}
@@ -36,6 +40,7 @@ final class SearchCollector implements Collector {
 
   private final ScopeFilter scope;
   private final int limit;
+  private final MemoryMeter memory;
   private final boolean isOldestFirst;
   private final PriorityQueue<Candidate> candidates =
       new PriorityQueue<>(
@@ -49,7 +54,8 @@ final class SearchCollector implements Collector {
               .thenComparingLong(SortKey::sequence));
   private long byteCount;
 
-  SearchCollector(ScopeFilter scope, int limit, boolean isOldestFirst) {
+  SearchCollector(ScopeFilter scope, int limit, boolean isOldestFirst, MemoryMeter memory) {
+    this.memory = memory;
     this.scope = scope;
     this.limit = limit;
     this.isOldestFirst = isOldestFirst;
@@ -65,6 +71,7 @@ final class SearchCollector implements Collector {
     long[] timesNs = rows.readValues(block.timeColumn()).longs();
     for (int position = rows.size() - 1; position >= 0; position--) {
       if (!isTooOld(timesNs[position])) {
+        memory.addBytes(candidates.size() > limit ? 0 : CANDIDATE_BYTES);
         candidates.add(new Candidate(timesNs[position], partition, stored, rows.getRow(position)));
         if (candidates.size() > limit + 1) {
           candidates.remove();
@@ -97,18 +104,17 @@ final class SearchCollector implements Collector {
   }
 
   @Override
-  public byte[] encodePartial() {
-    return Frames.joinFrames(
-        events.entrySet().stream()
-            .flatMap(event -> Stream.of(Json.toBytes(event.getKey()), event.getValue()))
-            .toList());
+  public void writePartial(OutputStream output) throws IOException {
+    for (Map.Entry<SortKey, byte[]> event : events.entrySet()) {
+      Frames.writeFrame(output, Json.toBytes(event.getKey()));
+      Frames.writeFrame(output, event.getValue());
+    }
   }
 
   @Override
-  public void mergePartial(byte[] partial) {
-    Iterator<byte[]> frames = Frames.splitFrames(partial).iterator();
-    while (frames.hasNext()) {
-      addEvent(Json.parse(frames.next(), SortKey.class), frames.next());
+  public void mergePartial(ByteBuffer partial) {
+    while (partial.hasRemaining()) {
+      addEvent(Json.parse(Frames.readFrame(partial), SortKey.class), Frames.readFrame(partial));
     }
   }
 
@@ -123,21 +129,18 @@ final class SearchCollector implements Collector {
     json.writeBooleanField("truncated", events.size() > limit);
   }
 
-  @Override
-  public long estimateBytes() {
-    return byteCount + (long) CANDIDATE_BYTES * candidates.size();
-  }
-
   private boolean isTooOld(long timeNs) {
     return candidates.size() > limit && timeNs < candidates.element().timeNs();
   }
 
   private void addEvent(SortKey key, byte[] event) {
+    long previousByteCount = byteCount;
     events.put(key, event);
     byteCount += event.length;
     if (events.size() > limit + 1) {
       byteCount -= events.pollFirstEntry().getValue().length;
     }
+    memory.addBytes(byteCount - previousByteCount);
     // Rows share dictionary entries, so one block's rendered events can exceed any heap.
     if (byteCount > MAX_EVENT_BYTES) {
       throw new InvalidInputException(

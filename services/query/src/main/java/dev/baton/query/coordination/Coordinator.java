@@ -1,12 +1,13 @@
 package dev.baton.query.coordination;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.FeatureGate;
 import dev.baton.node.ClusterAccess;
-import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Consistency;
+import dev.baton.scan.MemoryMeter;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +21,18 @@ public final class Coordinator {
       int environmentId,
       List<Integer> partitions,
       Consistency consistency,
-      ShardOperation operation) {}
+      ShardOperation operation) {
+    public Query withPass(Consistency nextConsistency, ShardOperation nextOperation) {
+      return new Query(environmentId, partitions, nextConsistency, nextOperation);
+    }
+  }
 
   /** The coordinator's own node, which it calls without the network. */
   public record LocalNode(
       String name, Function<ShardRequest, CompletableFuture<ShardReply>> executor) {}
+
+  /** The time limit of a query, with all its passes. */
+  public static final long TIMEOUT_MS = 30_000;
 
   private final EventLoop loop;
   private final ReplicaDirectory directory;
@@ -37,18 +45,19 @@ public final class Coordinator {
   private final Semaphore slowHedgePermits = new Semaphore(1);
 
   /** Blocks until the placements have loaded. */
-  public Coordinator(ClusterAccess cluster, EventLoop loop, LocalNode localNode) {
+  public Coordinator(
+      ClusterAccess cluster, FeatureGate features, EventLoop loop, LocalNode localNode) {
     this.loop = loop;
-    this.directory = new ReplicaDirectory(cluster, loop, localNode);
+    this.directory = new ReplicaDirectory(cluster, features, loop, localNode);
     this.hedgeCounter = cluster.meters().counter("baton.query.hedges");
   }
 
   /**
    * Completes with replies that together cover each partition exactly once. Time limits count from
-   * {@code startMs}.
+   * {@code startMs}. If the caller completes the result, the scans are cancelled.
    */
   public CompletableFuture<List<ShardReply>> fetchReplies(
-      Query query, long startMs, QueryMemoryPool.Reservation memory) {
+      Query query, long startMs, MemoryMeter memory) {
     return new ScatterGather(
             query, startMs, memory, loop, directory, slowHedgePermits, hedgeCounter)
         .start();

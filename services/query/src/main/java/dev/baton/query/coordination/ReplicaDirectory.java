@@ -1,16 +1,21 @@
 package dev.baton.query.coordination;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.query.protocol.ReplyHead;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +31,7 @@ final class ReplicaDirectory {
   private static final long PROBE_TIMEOUT_MS = 200;
 
   private final ClusterAccess cluster;
+  private final FeatureGate features;
   private final EventLoop loop;
   private final Coordinator.LocalNode localNode;
   private final TableCache<Placement> placements;
@@ -33,7 +39,12 @@ final class ReplicaDirectory {
   private final Set<String> suspectedNodes = new HashSet<>();
   private final Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
 
-  ReplicaDirectory(ClusterAccess cluster, EventLoop loop, Coordinator.LocalNode localNode) {
+  ReplicaDirectory(
+      ClusterAccess cluster,
+      FeatureGate features,
+      EventLoop loop,
+      Coordinator.LocalNode localNode) {
+    this.features = features;
     this.localNode = localNode;
     this.cluster = cluster;
     this.loop = loop;
@@ -52,10 +63,51 @@ final class ReplicaDirectory {
     return ordered;
   }
 
-  CompletableFuture<ShardReply> executeRequest(String node, ShardRequest request, long timeoutMs) {
-    return node.equals(localNode.name())
-        ? localNode.executor().apply(request)
-        : callNode(node, ShardRequest.EXECUTE, request, timeoutMs);
+  /** Reserves the reply in {@code memory}: from feature level 2 before it is transferred. */
+  CompletableFuture<ShardReply> executeRequest(
+      String node, ShardRequest request, MemoryMeter memory) {
+    boolean isLocal = node.equals(localNode.name());
+    if (!isLocal && features.isEnabled(Feature.EXTENDED_QUERIES)) {
+      return callNode(node, ReplyHead.EXECUTE, request, Coordinator.TIMEOUT_MS)
+          .thenCompose(head -> readReply(node, head, memory));
+    }
+    CompletableFuture<ShardReply> call =
+        isLocal
+            ? localNode.executor().apply(request)
+            : callNode(node, ShardRequest.EXECUTE, request, Coordinator.TIMEOUT_MS);
+    return call.thenApply(reply -> {
+      memory.addBytes(reply.countPartialBytes());
+      return reply;
+    });
+  }
+
+  /** Runs on a network thread. */
+  private CompletableFuture<ShardReply> readReply(String node, ReplyHead head, MemoryMeter memory) {
+    // Decoding copies the partial results.
+    memory.addBytes(2L * head.totalBytes());
+    return readChunks(
+            node,
+            head.replyId(),
+            Arrays.copyOf(head.bytes(), head.totalBytes()),
+            head.bytes().length)
+        .thenApply(ShardRequest.EXECUTE.replyCodec().decoder())
+        .whenComplete((_, _) -> memory.addBytes(-head.totalBytes()));
+  }
+
+  private CompletableFuture<byte[]> readChunks(
+      String node, long replyId, byte[] reply, int offset) {
+    if (offset == reply.length) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    return callNode(
+            node,
+            ReplyHead.READ_CHUNK,
+            new ReplyHead.ChunkRequest(replyId, offset),
+            Coordinator.TIMEOUT_MS)
+        .thenCompose(chunk -> {
+          System.arraycopy(chunk, 0, reply, offset, chunk.length);
+          return readChunks(node, replyId, reply, offset + chunk.length);
+        });
   }
 
   /** A suspected node is only tried last, so a wrong suspicion costs no answer. */
@@ -81,6 +133,7 @@ final class ReplicaDirectory {
     return probe;
   }
 
+  /** May be called on any thread. */
   <Q, R> CompletableFuture<R> callNode(
       String node, RpcMethod<Q, R> method, Q request, long timeoutMs) {
     return nodes

@@ -1,14 +1,18 @@
 package dev.baton.query.coordination;
 
+import static dev.baton.query.coordination.Coordinator.TIMEOUT_MS;
+
+import dev.baton.common.BatonException;
 import dev.baton.common.Cancellable;
+import dev.baton.common.ConflictException;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
-import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Coverage;
+import dev.baton.scan.MemoryMeter;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * any replica if the query allows stale answers.
  */
 final class ScatterGather {
-  private static final long TIMEOUT_MS = 30_000;
+
   private static final long PREFERRED_STALENESS_MS = 3000;
 
   /** Leaves a client time to retry on another node within the promised 10 s. */
@@ -50,7 +54,7 @@ final class ScatterGather {
 
   private final long queryId = ThreadLocalRandom.current().nextLong();
   private final Coordinator.Query query;
-  private final QueryMemoryPool.Reservation memory;
+  private final MemoryMeter memory;
   private final EventLoop loop;
   private final ReplicaDirectory directory;
   private final Semaphore slowHedgePermits;
@@ -62,7 +66,7 @@ final class ScatterGather {
   ScatterGather(
       Coordinator.Query query,
       long startMs,
-      QueryMemoryPool.Reservation memory,
+      MemoryMeter memory,
       EventLoop loop,
       ReplicaDirectory directory,
       Semaphore slowHedgePermits,
@@ -184,11 +188,13 @@ final class ScatterGather {
         : MAX_STALENESS_MS;
   }
 
-  private void reserveMemory(ShardReply reply) {
+  /** A refusal ends the query, because another replica's reply would be as large. */
+  private void reserveMemory(long bytes) {
     try {
-      memory.addBytes(reply.countPartialBytes());
-    } catch (InvalidInputException | UnavailableException e) {
-      answer.completeExceptionally(e);
+      memory.addBytes(bytes);
+    } catch (BatonException e) {
+      loop.execute(() -> answer.completeExceptionally(e));
+      throw e;
     }
   }
 
@@ -215,6 +221,7 @@ final class ScatterGather {
     private final long sentMs = loop.monotonicMs();
     private long lastResponseMs = sentMs;
     private boolean isOutstanding = true;
+    private boolean hasReplied;
     private @Nullable CompletableFuture<List<ShardReply>> backup;
 
     HedgedCall(String node, List<Integer> partitions, Attempt attempt) {
@@ -240,21 +247,22 @@ final class ScatterGather {
       calls.add(this);
       loop.schedule(PROBE_INTERVAL_MS, this::probeNode);
       loop.onCompletion(
-          directory.executeRequest(node, request, TIMEOUT_MS),
+          directory.executeRequest(node, request, ScatterGather.this::reserveMemory),
           this::handleReply,
           this::handleFailure);
       return replies;
     }
 
+    /** After a failure too, the node may still scan or hold a reply. */
     void cancelCall() {
-      if (isOutstanding) {
+      if (!hasReplied) {
         directory.callNode(node, ShardRequest.CANCEL, queryId, UNRESPONSIVE_TIMEOUT_MS);
       }
     }
 
     private void handleReply(ShardReply reply) {
       isOutstanding = false;
-      reserveMemory(reply);
+      hasReplied = true;
       if (reply.refusals().isEmpty()) {
         replies.complete(List.of(reply));
         return;
@@ -270,7 +278,7 @@ final class ScatterGather {
 
     private void handleFailure(Throwable failure) {
       isOutstanding = false;
-      if (failure instanceof InvalidInputException) {
+      if (failure instanceof InvalidInputException || failure instanceof ConflictException) {
         answer.completeExceptionally(failure);
       } else {
         directory.probeNode(node);

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.query.collector.Collector;
 import dev.baton.query.collector.PassResult;
 import dev.baton.query.collector.ScanPlan;
-import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.limits.TaskMemory;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.spec.Coverage;
+import dev.baton.scan.MemoryMeter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,19 +23,21 @@ public final class MergeTask {
   private final List<Coverage> coverage = new ArrayList<>();
   private final Deque<byte[]> partials = new ArrayDeque<>();
   private final Collector collector;
-  private final QueryMemoryPool.Reservation memory;
+  private final MemoryMeter memory;
+
   private @Nullable PassResult result;
   private long partialBytes;
 
-  public MergeTask(
-      ShardOperation operation, List<ShardReply> replies, QueryMemoryPool.Reservation memory) {
-
-    this.collector = ScanPlan.ofOperation(operation).collectorFactory().get();
+  public MergeTask(ShardOperation operation, List<ShardReply> replies, MemoryMeter memory) {
     this.memory = memory;
+
+    this.collector =
+        ScanPlan.ofOperation(operation).collectorFactory().apply(new TaskMemory(memory));
+
     for (ShardReply reply : replies) {
       coverage.addAll(reply.coverage());
-      partials.addAll(reply.partials());
       partialBytes += reply.countPartialBytes();
+      partials.addAll(reply.takePartials());
     }
     coverage.sort(Comparator.comparingInt(Coverage::partition));
   }
@@ -54,9 +58,9 @@ public final class MergeTask {
   /** Runs one step, and returns whether another follows. */
   public boolean runStep() {
     if (!partials.isEmpty()) {
-      long previousBytes = collector.estimateBytes();
-      collector.mergePartial(partials.remove());
-      memory.addBytes(collector.estimateBytes() - previousBytes);
+      byte[] partial = partials.remove();
+      collector.mergePartial(ByteBuffer.wrap(partial));
+      memory.addBytes(-partial.length);
     } else if (!collector.runDeferredStep()) {
       result = collector.finishPass(coverage);
     }

@@ -1,41 +1,50 @@
 package dev.baton.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.query.collector.Collector;
 import dev.baton.query.collector.CorruptShardException;
-import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.collector.ScanPlan;
+import dev.baton.query.limits.MeteredOutput;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.limits.TaskMemory;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's share of a scan: takes blocks from a shared queue into its own collector, and
  * encodes a partial result.
  */
 final class ScanWorker implements QueryScheduler.Task {
-  private static final int BYTES_PER_MEMORY_CHECK = 1 << 20;
-
   /** A block and the shard that it belongs to. */
   record ShardBlock(int partition, StoredBlock stored) {}
 
   private final Supplier<Optional<ShardBlock>> blocks;
-  private final Collector collector;
-  private final QueryMemoryPool.Reservation memory;
+  private final MemoryMeter reservation;
+  private final TaskMemory stateMemory;
   private final Consumer<byte[]> onPartial;
+
+  /** Null once its state is encoded. */
+  private @Nullable Collector collector;
+
   private boolean isScanning = true;
-  private long uncheckedBytes;
-  private long reservedBytes;
 
   ScanWorker(
       Supplier<Optional<ShardBlock>> blocks,
-      Collector collector,
-      QueryMemoryPool.Reservation memory,
+      ScanPlan plan,
+      MemoryMeter reservation,
       Consumer<byte[]> onPartial) {
     this.blocks = blocks;
-    this.collector = collector;
-    this.memory = memory;
+    this.reservation = reservation;
+    this.stateMemory = new TaskMemory(reservation);
+    this.collector = plan.collectorFactory().apply(stateMemory);
     this.onPartial = onPartial;
   }
 
@@ -45,27 +54,26 @@ final class ScanWorker implements QueryScheduler.Task {
       isScanning = blocks.get().map(block -> scanBlock(block, rows)).orElse(false);
       return true;
     }
-    updateReservation();
-    if (collector.runDeferredStep()) {
+    if (requireNonNull(collector).runDeferredStep()) {
       return true;
     }
-    onPartial.accept(collector.encodePartial());
+    onPartial.accept(MeteredOutput.collectBytes(reservation, this::writePartial));
     return false;
   }
 
-  private boolean scanBlock(ShardBlock block, RowSelection rows) {
-    if (uncheckedBytes >= BYTES_PER_MEMORY_CHECK) {
-      updateReservation();
-    }
-    uncheckedBytes += block.stored().header().decodedBytes();
-    return CorruptShardException.readPartition(
-        block.partition(), () -> collector.addBlock(block.partition(), block.stored(), rows));
+  private boolean scanBlock(ShardBlock block, RowSelection threadRows) {
+    return ScratchMemory.runStep(
+        block.stored().header(),
+        threadRows,
+        rows ->
+            CorruptShardException.readPartition(
+                block.partition(),
+                () -> requireNonNull(collector).addBlock(block.partition(), block.stored(), rows)));
   }
 
-  private void updateReservation() {
-    long bytes = collector.estimateBytes();
-    memory.addBytes(bytes - reservedBytes);
-    reservedBytes = bytes;
-    uncheckedBytes = 0;
+  private void writePartial(OutputStream output) throws IOException {
+    requireNonNull(collector).writePartial(output);
+    collector = null;
+    stateMemory.releaseAll();
   }
 }

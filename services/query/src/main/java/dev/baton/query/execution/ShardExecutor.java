@@ -1,14 +1,20 @@
 package dev.baton.query.execution;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.query.limits.QueryAdmission;
 import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.protocol.ReplyHead;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.Shards;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.transport.rpc.RpcRouter;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Serves coordinators' requests from this node's replicas. Thread-safe and non-blocking. */
 public final class ShardExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardExecutor.class);
-  private static final int MAX_SCAN_COUNT = 4096;
+  private static final int MAX_ENVIRONMENT_SCAN_COUNT = 2048;
 
   /** After this, the coordinator tries the other replica. */
   private static final long POSITION_WAIT_MS = 500;
@@ -29,6 +35,8 @@ public final class ShardExecutor {
   private final QueryScheduler scheduler;
   private final QueryMemoryPool memory;
 
+  private final QueryAdmission admission = new QueryAdmission(MAX_ENVIRONMENT_SCAN_COUNT);
+  private final PendingReplies replies = new PendingReplies();
   private final Map<QueryScheduler.TaskGroup, Long> queryIdsByScan = new ConcurrentHashMap<>();
 
   public ShardExecutor(Shards shards, QueryScheduler scheduler, QueryMemoryPool memory) {
@@ -39,22 +47,49 @@ public final class ShardExecutor {
 
   public void addMethods(RpcRouter rpc) {
     rpc.addMethod(ShardRequest.EXECUTE, this::executeRequest);
+    rpc.addMethod(ReplyHead.EXECUTE, this::executeChunked);
+    rpc.addMethod(ReplyHead.READ_CHUNK, replies::readChunk);
     rpc.addMethod(ShardRequest.CANCEL, this::cancelQuery);
     rpc.addMethod(ShardRequest.PROBE, CompletableFuture::completedFuture);
   }
 
   public CompletableFuture<ShardReply> executeRequest(ShardRequest request) {
-    if (queryIdsByScan.size() >= MAX_SCAN_COUNT) {
-      return CompletableFuture.failedFuture(
-          new UnavailableException("it already runs " + MAX_SCAN_COUNT + " scans"));
+    QueryMemoryPool.Reservation reservation = openReservation(request);
+    return runScan(request, reservation).whenComplete((_, _) -> reservation.close());
+  }
+
+  private CompletableFuture<ReplyHead> executeChunked(ShardRequest request) {
+    QueryMemoryPool.Reservation reservation = openReservation(request);
+    return runScan(request, reservation)
+        .thenApply(reply -> replies.addReply(request, reply, reservation))
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            reservation.close();
+          }
+        });
+  }
+
+  private QueryMemoryPool.Reservation openReservation(ShardRequest request) {
+    return memory.openReservation(
+        request.environmentId(), request.operation().describeMemoryRemedy());
+  }
+
+  private CompletableFuture<ShardReply> runScan(ShardRequest request, MemoryMeter reservation) {
+    Service slot;
+    try {
+      reservation.addBytes(request.operation().estimateFilterBytes());
+      slot = admission.admitQuery(request.environmentId());
+    } catch (BatonException e) {
+      return CompletableFuture.failedFuture(e);
     }
-    QueryScheduler.TaskGroup tasks = scheduler.createGroup(request.timeoutMs());
+    QueryScheduler.TaskGroup tasks =
+        scheduler.createGroup(request.environmentId(), request.timeoutMs());
     queryIdsByScan.put(tasks, request.queryId());
     return awaitMinimums(request.minimums())
-        .thenCompose(_ ->
-            new ShardScan(request, shards, tasks, memory.openReservation())
-                .start(scheduler.threadCount()))
+        .thenCompose(
+            _ -> new ShardScan(request, shards, tasks, reservation).start(scheduler.threadCount()))
         .whenComplete((_, failure) -> {
+          slot.close();
           queryIdsByScan.remove(tasks);
           if (failure != null) {
             logUnexpectedFailure(Futures.unwrapCause(failure));
@@ -79,11 +114,14 @@ public final class ShardExecutor {
         tasks.cancelTasks(new UnavailableException("the query was cancelled"));
       }
     });
+    replies.releaseReplies(queryId);
     return CompletableFuture.completedFuture(true);
   }
 
   private static void logUnexpectedFailure(Throwable failure) {
-    if (!(failure instanceof UnavailableException || failure instanceof InvalidInputException)) {
+    if (!(failure instanceof UnavailableException
+        || failure instanceof InvalidInputException
+        || failure instanceof ConflictException)) {
       LOG.error("A scan failed", failure);
     }
   }

@@ -9,14 +9,15 @@ import dev.baton.log.Checkpoint;
 import dev.baton.query.collector.CorruptShardException;
 import dev.baton.query.collector.ScanPlan;
 import dev.baton.query.execution.ScanWorker.ShardBlock;
-import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.limits.TaskMemory;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.Shards;
 import dev.baton.replica.StoredBlock;
+import dev.baton.scan.MemoryMeter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -39,13 +40,13 @@ final class ShardScan {
   private static final int ROWS_PER_WORKER = 500_000;
   private static final int MAX_WORKER_COUNT = 4;
 
-  /** Below the limit of an internal message. */
-  private static final long MAX_REPLY_BYTES = 120 << 20;
+  /** An entry of the list of blocks, with its header. */
+  private static final int LISTED_BLOCK_BYTES = 160;
 
   private final ShardRequest request;
   private final Shards shards;
   private final QueryScheduler.TaskGroup tasks;
-  private final QueryMemoryPool.Reservation memory;
+  private final MemoryMeter memory;
 
   private final Map<Integer, ShardSnapshot> snapshots = new TreeMap<>();
   private final List<Coverage> coverage = new ArrayList<>();
@@ -55,10 +56,7 @@ final class ShardScan {
   private final List<CompletableFuture<Void>> otherWorkers = new ArrayList<>();
 
   ShardScan(
-      ShardRequest request,
-      Shards shards,
-      QueryScheduler.TaskGroup tasks,
-      QueryMemoryPool.Reservation memory) {
+      ShardRequest request, Shards shards, QueryScheduler.TaskGroup tasks, MemoryMeter memory) {
     this.request = request;
     this.shards = shards;
     this.tasks = tasks;
@@ -75,7 +73,7 @@ final class ShardScan {
         .thenCompose(_ -> CompletableFuture.allOf(otherWorkers.toArray(CompletableFuture[]::new)))
         .thenCompose(_ -> firstWorker)
         .whenComplete((_, failure) -> releaseResources(failure))
-        .thenApply(_ -> buildReply());
+        .thenApply(_ -> new ShardReply(coverage, refusals, partials));
   }
 
   /**
@@ -140,10 +138,12 @@ final class ShardScan {
       return;
     }
     List<ShardBlock> blocks = new ArrayList<>();
+    TaskMemory listMemory = new TaskMemory(memory);
     long rowCount = 0;
     for (Coverage prefix : coverage) {
       Supplier<Optional<ShardBlock>> cursor = openBlockCursor(plan, prefix.partition());
       for (Optional<ShardBlock> block = cursor.get(); block.isPresent(); block = cursor.get()) {
+        listMemory.addBytes(LISTED_BLOCK_BYTES);
         blocks.add(block.get());
         rowCount += block.get().stored().header().rowCount();
       }
@@ -161,7 +161,7 @@ final class ShardScan {
   }
 
   private void addWorker(ScanPlan plan, Supplier<Optional<ShardBlock>> blocks) {
-    workers.add(new ScanWorker(blocks, plan.collectorFactory().get(), memory, partials::add));
+    workers.add(new ScanWorker(blocks, plan, memory, partials::add));
   }
 
   private Supplier<Optional<ShardBlock>> openBlockCursor(ScanPlan plan, int partition) {
@@ -192,14 +192,5 @@ final class ShardScan {
     }
     workers.clear();
     snapshots.values().forEach(ShardSnapshot::close);
-    memory.close();
-  }
-
-  private ShardReply buildReply() {
-    ShardReply reply = new ShardReply(coverage, refusals, partials);
-    if (reply.countPartialBytes() > MAX_REPLY_BYTES) {
-      throw QueryMemoryPool.createLimitException(MAX_REPLY_BYTES);
-    }
-    return reply;
   }
 }

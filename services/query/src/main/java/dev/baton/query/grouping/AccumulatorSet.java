@@ -2,73 +2,120 @@ package dev.baton.query.grouping;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import dev.baton.block.Block;
-import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.spec.Grouping;
 import dev.baton.scan.Calculation;
-import dev.baton.scan.RowSelection;
-import dev.baton.scan.aggregate.Accumulator;
-import java.io.IOException;
+import dev.baton.scan.CalculationOperator;
+import dev.baton.scan.Formula;
+import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.aggregate.CalculationState;
+import dev.baton.scan.aggregate.StateEncoding;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The state of all of a query's calculations. Calculations that can share an accumulator do. */
+/** The state of all of a query's calculations. Calculations that can share a state do. */
 final class AccumulatorSet {
-  private static final long MIN_CELL_BYTES = 16;
+  private static final int CELLS_PER_COPY = 32;
 
-  private final List<Accumulator> accumulators;
-  private final Map<Calculation, Accumulator> accumulatorsByCalculation = new HashMap<>();
+  private final Grouping grouping;
+  private final IntToLongFunction cellSeconds;
+  private final List<CalculationState> states = new ArrayList<>();
+  private final Map<String, CalculationState> statesByKey = new HashMap<>();
 
-  AccumulatorSet(List<Calculation> calculations) {
-    Map<Calculation, Accumulator> shared = new LinkedHashMap<>();
-    for (Calculation calculation : calculations) {
-      accumulatorsByCalculation.put(
-          calculation,
-          shared.computeIfAbsent(
-              Accumulator.getSharedCalculation(calculation), Accumulator::create));
+  /** {@code cellSeconds} gives the length of the time that a cell covers. */
+  AccumulatorSet(
+      Grouping grouping,
+      boolean derivesMetrics,
+      IntToLongFunction cellSeconds,
+      MemoryMeter memory) {
+    this.grouping = grouping;
+    this.cellSeconds = cellSeconds;
+    Map<Calculation, List<Calculation>> sharing =
+        grouping.calculations().stream()
+            .collect(
+                Collectors.groupingBy(
+                    CalculationState::getSharedCalculation,
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    for (List<Calculation> calculations : sharing.values()) {
+      states.add(new CalculationState(calculations, derivesMetrics, memory));
+      calculations.forEach(
+          calculation -> statesByKey.put(calculation.toString(), states.getLast()));
     }
-    accumulators = List.copyOf(shared.values());
     reserveCells(1);
   }
 
+  List<CalculationState> states() {
+    return states;
+  }
+
   void reserveCells(int cellCount) {
-    QueryMemoryPool.checkAllocation(MIN_CELL_BYTES * cellCount * accumulators.size());
-    accumulators.forEach(accumulator -> accumulator.reserveCells(cellCount));
+    states.forEach(state -> state.reserveCells(cellCount));
   }
 
-  void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
-    accumulators.forEach(accumulator -> accumulator.addRows(block, rows, cells, weights));
-  }
-
-  void writeCells(int cellCount, CodedOutputStream output) throws IOException {
-    for (Accumulator accumulator : accumulators) {
-      for (int cell = 0; cell < cellCount; cell++) {
-        accumulator.writeState(cell, output);
+  /** Adds each cell of {@code source} to its entry in {@code targetCells}. */
+  void addCells(AccumulatorSet source, int[] targetCells) {
+    for (int index = 0; index < states.size(); index++) {
+      CalculationState from = source.states.get(index);
+      CalculationState to = states.get(index);
+      for (int start = 0; start < targetCells.length; start += CELLS_PER_COPY) {
+        copyCells(
+            from, to, targetCells, start, Math.min(targetCells.length, start + CELLS_PER_COPY));
       }
     }
   }
 
-  /** Adds each cell that {@link #writeCells} wrote to its entry in {@code targetCells}. */
-  void mergeCells(int[] targetCells, CodedInputStream input) throws IOException {
-    for (Accumulator accumulator : accumulators) {
-      for (int cell : targetCells) {
-        accumulator.mergeState(cell, input);
+  /** Returns the result of the calculation or formula {@code key} as a function of the cell. */
+  IntFunction<@Nullable Object> bindResult(String key) {
+    for (Formula formula : grouping.listFormulas()) {
+      if (formula.name().equals(key)) {
+        Formula.Evaluator evaluator = formula.compile(grouping.calculations());
+        return cell -> evaluator.evaluate(operand -> (Number) getResult(operand, cell));
       }
     }
+    Calculation calculation =
+        grouping.calculations().stream()
+            .filter(candidate -> candidate.toString().equals(key))
+            .findFirst()
+            .orElseThrow();
+    CalculationState state = requireNonNull(statesByKey.get(key));
+    return cell -> getResult(state, calculation.op(), cell);
   }
 
-  /** Returns the result of {@code calculation} as a function of the cell. */
-  IntFunction<@Nullable Object> bindCalculation(Calculation calculation) {
-    Accumulator accumulator = requireNonNull(accumulatorsByCalculation.get(calculation));
-    return cell -> accumulator.getResult(cell, calculation.op());
+  private static void copyCells(
+      CalculationState from, CalculationState to, int[] targetCells, int start, int end) {
+    byte[] encoded =
+        StateEncoding.encodeState(output -> {
+          for (int cell = start; cell < end; cell++) {
+            from.writeCell(cell, output);
+          }
+        });
+    StateEncoding.decodeState(
+        encoded,
+        input -> {
+          for (int cell = start; cell < end; cell++) {
+            to.mergeCell(targetCells[cell], input);
+          }
+        });
   }
 
-  long estimateBytes() {
-    return accumulators.stream().mapToLong(Accumulator::estimateBytes).sum();
+  private @Nullable Object getResult(Calculation calculation, int cell) {
+    return getResult(
+        requireNonNull(statesByKey.get(calculation.toString())), calculation.op(), cell);
+  }
+
+  private @Nullable Object getResult(CalculationState state, CalculationOperator op, int cell) {
+    if (op != CalculationOperator.RATE_SUM) {
+      return state.getResult(cell, op);
+    }
+    return state.getResult(cell, CalculationOperator.SUM) instanceof Number increase
+        ? increase.doubleValue() / (double) cellSeconds.applyAsLong(cell)
+        : null;
   }
 }

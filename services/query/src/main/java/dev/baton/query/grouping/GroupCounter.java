@@ -1,5 +1,8 @@
 package dev.baton.query.grouping;
 
+import dev.baton.scan.MemoryMeter;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -21,6 +24,7 @@ public final class GroupCounter {
   private static final int PARTITION_COUNT = 1024;
   private static final long WEIGHT_MASK = 0xFFFF;
   private static final int MIN_PARTITION_CAPACITY = 64;
+  private static final int EMPTY_BYTES = 24 * PARTITION_COUNT;
 
   /** A random odd number, so that no stored values can be chosen to cluster in the table. */
   private static final long SLOT_MULTIPLIER = new SecureRandom().nextLong() | 1;
@@ -44,7 +48,12 @@ public final class GroupCounter {
 
   private int[] slots = new int[0];
   private int compactedCount;
-  private long capacity;
+  private final MemoryMeter memory;
+
+  public GroupCounter(MemoryMeter memory) {
+    memory.addBytes(EMPTY_BYTES);
+    this.memory = memory;
+  }
 
   /** Returns the bits of {@code hash} that identify a group. */
   public static long truncateHash(long hash) {
@@ -88,18 +97,17 @@ public final class GroupCounter {
         lightestFirst.stream().map(WeightedKey::key).sorted().toList(), threshold.weight());
   }
 
-  public byte[] toBytes() {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(Long.BYTES * (PARTITION_COUNT + Arrays.stream(sizes).sum()));
-    LongBuffer output = bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+  public void writeEntries(OutputStream output) throws IOException {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      output.put(sizes[partition]).put(partitions[partition], 0, sizes[partition]);
+      ByteBuffer bytes =
+          ByteBuffer.allocate(Long.BYTES * (1 + sizes[partition])).order(ByteOrder.LITTLE_ENDIAN);
+      bytes.asLongBuffer().put(sizes[partition]).put(partitions[partition], 0, sizes[partition]);
+      output.write(bytes.array());
     }
-    return bytes.array();
   }
 
-  public void mergeBytes(byte[] bytes) {
-    LongBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+  public void mergeEntries(ByteBuffer bytes) {
+    LongBuffer input = bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       int count = (int) input.get();
       if (sizes[partition] + count > partitions[partition].length) {
@@ -110,13 +118,10 @@ public final class GroupCounter {
     }
   }
 
-  public long estimateBytes() {
-    return Long.BYTES * capacity;
-  }
-
   private void reserveEntries(int partition, int count) {
     if (sizes[partition] + count > partitions[partition].length) {
-      capacity += (long) sizes[partition] + count - partitions[partition].length;
+      memory.addBytes(
+          (long) Long.BYTES * (sizes[partition] + count - partitions[partition].length));
       partitions[partition] = Arrays.copyOf(partitions[partition], sizes[partition] + count);
     }
   }

@@ -3,7 +3,6 @@ package dev.baton.query.grouping;
 import dev.baton.query.spec.Having;
 import dev.baton.query.spec.Order;
 import dev.baton.query.spec.Ranking;
-import dev.baton.scan.Calculation;
 import dev.baton.scan.Numbers;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -53,7 +52,7 @@ final class GroupRanker {
   }
 
   private static IntPredicate bindHaving(Having having, AccumulatorSet totals) {
-    IntFunction<@Nullable Object> results = totals.bindCalculation(having.toCalculation());
+    IntFunction<@Nullable Object> results = totals.bindResult(having.toResultKey());
     return group ->
         results.apply(group) instanceof Number result
             && !Double.isNaN(result.doubleValue())
@@ -62,10 +61,10 @@ final class GroupRanker {
 
   private static IntFunction<@Nullable Object> bindOrder(
       Order order, GroupTable table, AccumulatorSet totals) {
-    if (order.op() != null) {
-      return totals.bindCalculation(new Calculation(order.op(), order.column()));
+    int breakdown = table.grouping().breakdowns().indexOf(order.toResultKey());
+    if (breakdown < 0) {
+      return totals.bindResult(order.toResultKey());
     }
-    int breakdown = table.grouping().breakdowns().indexOf(order.column());
     return group -> table.getBreakdownValue(group, breakdown);
   }
 

@@ -5,6 +5,7 @@ import dev.baton.block.Column;
 import dev.baton.block.ValueType;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.DictionaryCursor;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.Numbers;
 import dev.baton.scan.RowSelection;
 import java.util.Arrays;
@@ -23,8 +24,13 @@ final class GroupSplitter {
     int queueKey(int parent, int code);
   }
 
+  private final MemoryMeter memory;
   private int[] cache = new int[0];
   private int[] codes = new int[0];
+
+  GroupSplitter(MemoryMeter memory) {
+    this.memory = memory;
+  }
 
   /**
    * Replaces each position's parent in {@code groups}, which is below {@code parentCount}, by its
@@ -188,17 +194,22 @@ final class GroupSplitter {
   }
 
   private int[] clearCache(int length) {
-    if (cache.length < length) {
-      cache = new int[length + length / 8];
-    }
+    cache = reserveArray(cache, length);
     Arrays.fill(cache, 0, length, -1);
     return cache;
   }
 
   private int[] reserveCodes(int length) {
-    if (codes.length < length) {
-      codes = new int[length + length / 8];
-    }
+    codes = reserveArray(codes, length);
     return codes;
+  }
+
+  private int[] reserveArray(int[] array, int length) {
+    if (array.length >= length) {
+      return array;
+    }
+    int capacity = length + length / 8;
+    memory.addBytes((long) Integer.BYTES * (capacity - array.length));
+    return new int[capacity];
   }
 }

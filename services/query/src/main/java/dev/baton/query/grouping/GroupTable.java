@@ -1,13 +1,17 @@
 package dev.baton.query.grouping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.block.Block;
 import dev.baton.query.spec.Grouping;
+import dev.baton.query.spec.TimeRange;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
-import dev.baton.scan.aggregate.StateEncoding;
+import dev.baton.scan.aggregate.CalculationState;
+import dev.baton.scan.metric.SeriesStarts;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,14 +28,25 @@ public final class GroupTable {
   private final List<byte[]> fields;
   private final List<KeyIndex> levels;
   private final AccumulatorSet cells;
-  private final GroupSplitter splitter = new GroupSplitter();
+  private final GroupSplitter splitter;
+  private final TimeRange range;
+  private final boolean derivesMetrics;
+  private final MemoryMeter memory;
 
-  public GroupTable(Grouping grouping) {
+  /** See {@link CalculationState} for {@code derivesMetrics}. */
+  public GroupTable(
+      Grouping grouping, TimeRange range, boolean derivesMetrics, MemoryMeter memory) {
+    this.range = range;
+    this.derivesMetrics = derivesMetrics;
+    this.memory = memory;
+    this.splitter = new GroupSplitter(memory);
     this.grouping = grouping;
     this.fields = grouping.breakdowns().stream().map(field -> field.getBytes(UTF_8)).toList();
     this.levels =
-        Stream.generate(KeyIndex::new).limit(fields.size() + (hasSeries() ? 1L : 0L)).toList();
-    this.cells = new AccumulatorSet(grouping.calculations());
+        Stream.generate(() -> new KeyIndex(memory))
+            .limit(fields.size() + (hasSeries() ? 1L : 0L))
+            .toList();
+    this.cells = new AccumulatorSet(grouping, derivesMetrics, this::countCellSeconds, memory);
   }
 
   public void addRows(Block block, RowSelection rows) {
@@ -54,40 +69,46 @@ public final class GroupTable {
       idCount = index.keys().size();
     }
     cells.reserveCells(idCount);
-    cells.addRows(
-        block, rows, ids, grouping.usageMode() ? rows.fillWeights(1) : rows.readSampleRates(block));
+    long[] weights = grouping.usageMode() ? rows.fillWeights(1) : rows.readSampleRates(block);
+    cells.states().forEach(state -> state.addRows(block, rows, ids, weights));
   }
 
-  public byte[] toBytes() {
-    return StateEncoding.encodeState(this::writeState);
+  /** Takes rows from before the time range, whose cumulative points precede those within it. */
+  public void addBaselineRows(Block block, RowSelection rows) {
+    cells.states().forEach(state -> state.addBaselineRows(block, rows));
   }
 
-  public void mergeBytes(byte[] bytes) {
-    StateEncoding.decodeState(bytes, this::mergeState);
+  /** After the last merge, adds the increases of one series. Returns false if none was left. */
+  public boolean resolveNextSeries(SeriesStarts starts) {
+    return cells.states().stream().anyMatch(state -> state.resolveNextSeries(starts));
   }
 
-  private void writeState(CodedOutputStream output) throws IOException {
+  public void writeState(CodedOutputStream output) throws IOException {
     for (KeyIndex level : levels) {
       level.keys().writeKeys(output);
     }
-    cells.writeCells(countIds(levels.size()), output);
+    for (CalculationState state : cells.states()) {
+      state.writeCells(countIds(levels.size()), output);
+    }
   }
 
-  private void mergeState(CodedInputStream input) throws IOException {
+  public void mergeState(CodedInputStream input) throws IOException {
     int[] ids = {0};
     for (KeyIndex level : levels) {
       ids = level.mergeKeys(input, ids);
     }
     cells.reserveCells(countIds(levels.size()));
-    cells.mergeCells(ids, input);
-  }
-
-  public long estimateBytes() {
-    return cells.estimateBytes() + levels.stream().mapToLong(KeyIndex::estimateBytes).sum();
+    for (CalculationState state : cells.states()) {
+      state.mergeCells(ids, input);
+    }
   }
 
   Grouping grouping() {
     return grouping;
+  }
+
+  MemoryMeter memory() {
+    return memory;
   }
 
   AccumulatorSet cells() {
@@ -100,7 +121,7 @@ public final class GroupTable {
 
   /** Returns each cell's group and bucket number; empty without a series. */
   KeyList getTimeBuckets() {
-    return hasSeries() ? levels.getLast().keys() : new KeyList();
+    return hasSeries() ? levels.getLast().keys() : new KeyList(memory);
   }
 
   @Nullable Object getBreakdownValue(int group, int breakdown) {
@@ -116,14 +137,25 @@ public final class GroupTable {
     if (!hasSeries()) {
       return cells;
     }
-    AccumulatorSet totals = new AccumulatorSet(grouping.calculations());
+    AccumulatorSet totals =
+        new AccumulatorSet(grouping, derivesMetrics, _ -> range.countSeconds(), memory);
+    memory.addBytes((long) Integer.BYTES * getTimeBuckets().size());
     totals.reserveCells(groupCount());
     int[] groups =
         IntStream.range(0, getTimeBuckets().size()).map(getTimeBuckets()::getParent).toArray();
-    StateEncoding.decodeState(
-        StateEncoding.encodeState(output -> cells.writeCells(groups.length, output)),
-        input -> totals.mergeCells(groups, input));
+    totals.addCells(cells, groups);
     return totals;
+  }
+
+  /** The first and the last time bucket may lie partly outside the range. */
+  private long countCellSeconds(int cell) {
+    if (!hasSeries()) {
+      return range.countSeconds();
+    }
+    long startSeconds =
+        (Long) requireNonNull(getTimeBuckets().getValue(cell)) * grouping.granularitySeconds();
+    return Math.min(range.endSeconds(), startSeconds + grouping.granularitySeconds())
+        - Math.max(range.startSeconds(), startSeconds);
   }
 
   private boolean hasSeries() {

@@ -1,6 +1,7 @@
 package dev.baton.query.grouping;
 
 import com.google.protobuf.CodedInputStream;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,9 +14,11 @@ import java.util.Arrays;
 final class KeyIndex {
   private static final int BATCH_SIZE = 128;
   private static final int MAX_BATCH_BYTES = 16 << 10;
+  private static final int EMPTY_BYTES = 3 << 10;
 
-  private final KeyList keys = new KeyList();
-  private final KeyList batch = new KeyList();
+  private final MemoryMeter memory;
+  private final KeyList keys;
+  private final KeyList batch;
   private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
   private final int[] batchHashes = new int[BATCH_SIZE];
   private final long[] batchSlots = new long[BATCH_SIZE];
@@ -28,6 +31,13 @@ final class KeyIndex {
 
   private int[] queuedIds = new int[BATCH_SIZE];
   private int resolvedCount;
+
+  KeyIndex(MemoryMeter memory) {
+    memory.addBytes(EMPTY_BYTES);
+    this.memory = memory;
+    this.keys = new KeyList(memory);
+    this.batch = new KeyList(memory);
+  }
 
   /** Returns the keys by ID. */
   KeyList keys() {
@@ -65,17 +75,15 @@ final class KeyIndex {
       byte[] key = input.readByteArray();
       queueKey(parent, key[0], key, 1, key.length - 1);
     }
+    memory.addBytes((long) Integer.BYTES * count);
     return Arrays.copyOf(collectIds(), count);
-  }
-
-  long estimateBytes() {
-    return keys.estimateBytes() + 8L * slots.length + 4L * queuedIds.length;
   }
 
   /** Each loop loads one step of every lookup, and has no branch that depends on the load. */
   private void resolveBatch() {
     int count = batch.size();
     if (resolvedCount + count > queuedIds.length) {
+      memory.addBytes((long) Integer.BYTES * queuedIds.length);
       queuedIds = Arrays.copyOf(queuedIds, queuedIds.length * 2);
     }
     for (int i = 0; i < count; i++) {
@@ -117,6 +125,7 @@ final class KeyIndex {
   }
 
   private void growSlots() {
+    memory.addBytes((long) Long.BYTES * slots.length);
     long[] grown = new long[slots.length * 2];
     int mask = grown.length - 1;
     for (long entry : slots) {

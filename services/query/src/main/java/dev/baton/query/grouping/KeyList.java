@@ -3,7 +3,7 @@ package dev.baton.query.grouping;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.CodedOutputStream;
-import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.scan.MemoryMeter;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -25,9 +25,14 @@ final class KeyList {
   private static final int TYPE_OFFSET = Integer.BYTES;
   private static final int VALUE_OFFSET = TYPE_OFFSET + 1;
 
+  private final MemoryMeter memory;
   private byte[] bytes = new byte[64];
   private int[] offsets = new int[8];
   private int size;
+
+  KeyList(MemoryMeter memory) {
+    this.memory = memory;
+  }
 
   int size() {
     return size;
@@ -87,10 +92,6 @@ final class KeyList {
     }
   }
 
-  long estimateBytes() {
-    return bytes.length + 4L * offsets.length;
-  }
-
   private int getLength(int index) {
     return offsets[index + 1] - offsets[index];
   }
@@ -98,10 +99,12 @@ final class KeyList {
   private int allocateKey(int length) {
     int start = offsets[size];
     if (start + length > bytes.length) {
-      QueryMemoryPool.checkAllocation((long) start + length);
-      bytes = Arrays.copyOf(bytes, start + Math.max(length, start / 2));
+      int capacity = start + Math.max(length, start / 2);
+      memory.addBytes(capacity - bytes.length);
+      bytes = Arrays.copyOf(bytes, capacity);
     }
     if (size + 1 == offsets.length) {
+      memory.addBytes((long) Integer.BYTES * offsets.length);
       offsets = Arrays.copyOf(offsets, offsets.length * 2);
     }
     offsets[++size] = start + length;

@@ -7,7 +7,6 @@ import dev.baton.block.Block;
 import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.Order;
 import dev.baton.query.spec.Ranking;
-import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.RowSelection;
@@ -78,11 +77,10 @@ public final class RankBound {
     }
     AccumulatorSet totals = candidates.computeTotals();
     List<Integer> groups = new GroupRanker(candidates, totals, ranking).selectGroups();
-    Calculation calculation =
-        new Calculation(CalculationOperator.SUM, ranking.orders().getFirst().column());
+    String sumKey = ranking.orders().getFirst().toResultKey();
     return excludedWeight < Long.MAX_VALUE
         && groups.size() == ranking.limit()
-        && totals.bindCalculation(calculation).apply(groups.getLast()) instanceof Number sum
+        && totals.bindResult(sumKey).apply(groups.getLast()) instanceof Number sum
         && sum.doubleValue() * SUM_SCALE > (double) excludedWeight * ROUNDING_MARGIN;
   }
 }

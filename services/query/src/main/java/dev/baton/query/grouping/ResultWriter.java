@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.query.spec.Ranking;
-import dev.baton.scan.Calculation;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the {@code results} and {@code series} of a fully merged table. */
 public final class ResultWriter {
+  private static final int SERIES_POINT_BYTES = 40;
+
   private record SeriesPoint(long bucket, int groupRank, int cell) {}
 
   private final GroupTable table;
@@ -28,10 +32,12 @@ public final class ResultWriter {
   public void writeResults(JsonGenerator json) throws IOException {
     AccumulatorSet totals = table.computeTotals();
     List<Integer> groups = new GroupRanker(table, totals, ranking).selectGroups();
+    Map<String, IntFunction<@Nullable Object>> groupResults = bindResults(totals);
+    Map<String, IntFunction<@Nullable Object>> cellResults = bindResults(table.cells());
     json.writeArrayFieldStart("results");
     for (int group : groups) {
       json.writeStartObject();
-      writeData(json, group, totals, group);
+      writeData(json, group, groupResults, group);
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -41,7 +47,7 @@ public final class ResultWriter {
       json.writeStringField(
           "time",
           Instant.ofEpochSecond(point.bucket() * table.grouping().granularitySeconds()).toString());
-      writeData(json, groups.get(point.groupRank()), table.cells(), point.cell());
+      writeData(json, groups.get(point.groupRank()), cellResults, point.cell());
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -55,6 +61,7 @@ public final class ResultWriter {
     for (int cell = 0; cell < buckets.size(); cell++) {
       Integer rank = ranksByGroup.get(buckets.getParent(cell));
       if (rank != null) {
+        table.memory().addBytes(SERIES_POINT_BYTES);
         points.add(new SeriesPoint((Long) requireNonNull(buckets.getValue(cell)), rank, cell));
       }
     }
@@ -63,15 +70,22 @@ public final class ResultWriter {
     return points;
   }
 
-  private void writeData(JsonGenerator json, int group, AccumulatorSet state, int cell)
+  private Map<String, IntFunction<@Nullable Object>> bindResults(AccumulatorSet state) {
+    Map<String, IntFunction<@Nullable Object>> results = new LinkedHashMap<>();
+    table.grouping().listResultKeys().forEach(key -> results.put(key, state.bindResult(key)));
+    return results;
+  }
+
+  private void writeData(
+      JsonGenerator json, int group, Map<String, IntFunction<@Nullable Object>> results, int cell)
       throws IOException {
     json.writeObjectFieldStart("data");
     List<String> breakdowns = table.grouping().breakdowns();
     for (int index = 0; index < breakdowns.size(); index++) {
       json.writeObjectField(breakdowns.get(index), table.getBreakdownValue(group, index));
     }
-    for (Calculation calculation : table.grouping().calculations()) {
-      json.writeObjectField(calculation.toString(), state.bindCalculation(calculation).apply(cell));
+    for (Map.Entry<String, IntFunction<@Nullable Object>> result : results.entrySet()) {
+      json.writeObjectField(result.getKey(), result.getValue().apply(cell));
     }
     json.writeEndObject();
   }

@@ -3,82 +3,89 @@ package dev.baton.query.limits;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.baton.scan.MemoryMeter;
 
-/** Bounds the heap that one query, and all queries of a node, hold. Thread-safe. */
+/** Bounds the heap of one query, of one environment's queries, and of all queries. Thread-safe. */
 public final class QueryMemoryPool {
-  /** Any query may hold this much, so that large queries cannot fail small ones. */
-  private static final long GUARANTEED_BYTES = 256 << 10;
+  /** An environment alone may hold 8/9 of the pool. */
+  private static final int MAX_SHARE_RATIO = 8;
 
-  private static final long HEAP_SHARE_BYTES =
-      Math.min(1 << 30, MemoryPool.QUERIES.limitBytes() * 2 / 3);
+  /** Small queries may exceed that, so that an environment's large ones cannot fail them. */
+  private static final int SMALL_QUERY_SHARE_RATIO = 16;
+
+  private static final long SMALL_QUERY_BYTES = 1 << 20;
 
   private final long maxQueryBytes;
   private final long maxTotalBytes;
-  private final AtomicLong totalBytes = new AtomicLong();
+  private final FairShare shares;
 
   public QueryMemoryPool(long maxQueryBytes, long maxTotalBytes) {
     this.maxQueryBytes = maxQueryBytes;
     this.maxTotalBytes = maxTotalBytes;
+    this.shares = new FairShare(maxTotalBytes);
   }
 
   public static QueryMemoryPool ofHeap() {
-    return new QueryMemoryPool(HEAP_SHARE_BYTES, MemoryPool.QUERIES.limitBytes());
+    long poolBytes = MemoryPool.QUERIES.limitBytes();
+    return new QueryMemoryPool(Math.min(1 << 30, poolBytes * 5 / 6), poolBytes);
   }
 
-  public Reservation openReservation() {
-    return new Reservation();
+  /** {@code advice} tells the user how to stay within the limit of one query. */
+  public Reservation openReservation(int environmentId, String advice) {
+    return new Reservation(environmentId, advice);
   }
 
   public long getReservedBytes() {
-    return totalBytes.get();
-  }
-
-  /**
-   * Refuses one structure that alone exceeds a query's share of the heap, which can happen between
-   * two updates of a reservation.
-   */
-  public static void checkAllocation(long bytes) {
-    if (bytes > HEAP_SHARE_BYTES) {
-      throw createLimitException(HEAP_SHARE_BYTES);
-    }
-  }
-
-  public static InvalidInputException createLimitException(long limitBytes) {
-    return new InvalidInputException(
-        "the query exceeds its memory limit of %d MiB; use fewer breakdowns, a larger granularity, more filters or a shorter time range"
-            .formatted(limitBytes >> 20));
+    return shares.getTotalAmount();
   }
 
   /** The share of one query. */
-  public final class Reservation implements AutoCloseable {
+  public final class Reservation implements MemoryMeter, AutoCloseable {
+    private final int environmentId;
+    private final String advice;
     private long queryBytes;
     private boolean isClosed;
 
-    private Reservation() {}
+    private Reservation(int environmentId, String advice) {
+      this.environmentId = environmentId;
+      this.advice = advice;
+    }
 
-    /** Adds {@code bytes}, which may be negative, and throws if that exceeds a limit. */
+    @Override
     public synchronized void addBytes(long bytes) {
-      if (isClosed) {
-        return;
+      if (bytes > 0) {
+        acquireBytes(bytes);
+      } else if (!isClosed) {
+        shares.release(environmentId, -bytes);
       }
-      long total = totalBytes.addAndGet(bytes);
       queryBytes += bytes;
-      if (queryBytes > maxQueryBytes) {
-        throw createLimitException(maxQueryBytes);
-      }
-      if (bytes > 0 && queryBytes > GUARANTEED_BYTES && total > maxTotalBytes) {
-        throw new UnavailableException(
-            "concurrent queries use all %d MiB of query memory".formatted(maxTotalBytes >> 20));
+    }
+
+    /** Releases everything, and refuses later additions, such as those of a hedge's loser. */
+    @Override
+    public synchronized void close() {
+      if (!isClosed) {
+        shares.release(environmentId, queryBytes);
+        isClosed = true;
       }
     }
 
-    /** Releases everything. Later additions, such as the loser of a hedge, are ignored. */
-    @Override
-    public synchronized void close() {
-      totalBytes.addAndGet(-queryBytes);
-      queryBytes = 0;
-      isClosed = true;
+    private void acquireBytes(long bytes) {
+      if (isClosed) {
+        throw new UnavailableException("the query has ended");
+      }
+      if (queryBytes + bytes > maxQueryBytes) {
+        throw new InvalidInputException(
+            "the query exceeds its memory limit of %d MiB; %s"
+                .formatted(maxQueryBytes >> 20, advice));
+      }
+      int maxRatio =
+          queryBytes + bytes <= SMALL_QUERY_BYTES ? SMALL_QUERY_SHARE_RATIO : MAX_SHARE_RATIO;
+      if (!shares.tryAcquire(environmentId, bytes, maxRatio)) {
+        throw new UnavailableException(
+            "the environment's concurrent queries use its share of the node's %d MiB of query memory"
+                .formatted(maxTotalBytes >> 20));
+      }
     }
   }
 }

@@ -1,28 +1,32 @@
 package dev.baton.query.limits;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.query.limits.RunQueue.Quantum;
 import dev.baton.scan.RowSelection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs all query work of a node on a fixed number of threads, so that the other cores stay free for
- * ingestion. It is a multilevel feedback queue: the more time a query has used, the lower its
- * priority, so a small query never waits for a large one to end. Within a level the oldest query
- * runs first, which keeps few large queries' state in memory at once. Thread-safe.
+ * Runs all query work of a node in the order of a {@link RunQueue}, on a limited number of threads,
+ * so that the other cores stay free for ingestion. Thread-safe.
  */
 public final class QueryScheduler implements Service {
+  public static final int SPARE_THREAD_COUNT = 2;
+
   private static final long QUANTUM_NS = 2_000_000;
   private static final long[] LEVEL_LIMITS_NS = {10_000_000, 100_000_000, 1_000_000_000};
+  private static final ThreadLocal<TaskGroup> RUNNING_GROUP = new ThreadLocal<>();
   private static final ThreadLocal<RowSelection> SELECTIONS =
-      ThreadLocal.withInitial(RowSelection::new);
+      ThreadLocal.withInitial(QueryScheduler::createSelection);
 
   /** Work that is divided into short steps, which never overlap. */
   @FunctionalInterface
@@ -31,38 +35,84 @@ public final class QueryScheduler implements Service {
     boolean runStep(RowSelection rows);
   }
 
-  private final ThreadPoolExecutor executor;
+  private record Submission(TaskGroup group, Task task, CompletableFuture<Void> completion) {}
+
+  private final int threadCount;
   private final AtomicLong groupCount = new AtomicLong();
 
+  /** Has as many threads as {@link #queue} lets quanta run. */
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-", 0).daemon().factory());
+
+  /** Guarded by this scheduler's lock, as are the two flags. */
+  private final RunQueue<Submission> queue;
+
+  private boolean isOverrunCheckScheduled;
+  private boolean isClosed;
+
   public QueryScheduler(int threadCount) {
-    executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().name("query-", 0).daemon().factory());
+    this.threadCount = threadCount;
+    this.queue = new RunQueue<>(threadCount, SPARE_THREAD_COUNT);
+  }
+
+  /**
+   * Returns scratch space for a step, whose column reads throw once the step's query has failed.
+   */
+  public static RowSelection createSelection() {
+    return new RowSelection(() -> requireNonNull(RUNNING_GROUP.get()).checkActive());
   }
 
   public int threadCount() {
-    return executor.getCorePoolSize();
+    return threadCount;
   }
 
-  /** Returns a group without a time limit. */
-  public TaskGroup createGroup() {
-    return createGroup(Long.MAX_VALUE);
-  }
-
-  /** Returns a group whose tasks fail, instead of running another step, after {@code timeoutMs}. */
-  public TaskGroup createGroup(long timeoutMs) {
-    return new TaskGroup(TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+  /** Returns a group whose tasks fail after {@code timeoutMs}. */
+  public TaskGroup createGroup(int environmentId, long timeoutMs) {
+    return new TaskGroup(environmentId, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
   }
 
   /** Interrupts no thread, because that would close a replica's file. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     executor.shutdown();
+  }
+
+  private synchronized void startThreads() {
+    if (isClosed) {
+      return;
+    }
+    for (Quantum<Submission> next = queue.startQuantum(System.nanoTime());
+        next != null;
+        next = queue.startQuantum(System.nanoTime())) {
+      Quantum<Submission> first = next;
+      executor.execute(() -> runQuanta(first));
+    }
+    if (!isOverrunCheckScheduled && queue.isAwaitingOverrun()) {
+      isOverrunCheckScheduled = true;
+      CompletableFuture.delayedExecutor(RunQueue.OVERRUN_NS, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(this::checkOverruns);
+    }
+  }
+
+  private synchronized void checkOverruns() {
+    isOverrunCheckScheduled = false;
+    startThreads();
+  }
+
+  private void runQuanta(Quantum<Submission> first) {
+    for (Quantum<Submission> quantum = first; quantum != null; quantum = finishQuantum(quantum)) {
+      quantum.work().group().runQuantum(quantum.work());
+    }
+  }
+
+  /** Returns the calling thread's next quantum. */
+  private synchronized @Nullable Quantum<Submission> finishQuantum(Quantum<Submission> quantum) {
+    long nowNs = System.nanoTime();
+    queue.finishQuantum(quantum, nowNs);
+    Quantum<Submission> next = queue.startQuantum(nowNs);
+    startThreads();
+    return next;
   }
 
   /** The tasks of one query, which share a priority and fail together. */
@@ -70,27 +120,44 @@ public final class QueryScheduler implements Service {
     private final long arrivalOrder = groupCount.getAndIncrement();
     private final AtomicLong usedNs = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
-
     private final long createdNs = System.nanoTime();
+    private final int environmentId;
     private final long timeoutNs;
 
-    private TaskGroup(long timeoutNs) {
+    private TaskGroup(int environmentId, long timeoutNs) {
+      this.environmentId = environmentId;
       this.timeoutNs = timeoutNs;
     }
 
     /** Completes once no step of {@code task} runs or will run. */
     public CompletableFuture<Void> submitTask(Task task) {
-      CompletableFuture<Void> completion = new CompletableFuture<>();
-      enqueueQuantum(task, completion);
-      return completion;
+      Submission submission = new Submission(this, task, new CompletableFuture<>());
+      enqueueQuantum(submission);
+      startThreads();
+      return submission.completion();
     }
 
-    /** Fails each task before its next step. */
+    /** Fails the waiting tasks at once, and the running ones at their next step or column read. */
     public void cancelTasks(RuntimeException cause) {
       failure.compareAndSet(null, cause);
+      List<Quantum<Submission>> removed;
+      synchronized (QueryScheduler.this) {
+        removed = queue.removeQuanta(environmentId, arrivalOrder);
+      }
+      removed.forEach(quantum -> failTask(quantum.work()));
     }
 
-    private long computeLevel() {
+    private void checkActive() {
+      RuntimeException cause = failure.get();
+      if (cause != null) {
+        throw cause;
+      }
+      if (System.nanoTime() - createdNs > timeoutNs) {
+        throw new UnavailableException("the query exceeded its time limit; shorten the time range");
+      }
+    }
+
+    private int computeLevel() {
       int level = 0;
       while (level < LEVEL_LIMITS_NS.length && usedNs.get() >= LEVEL_LIMITS_NS[level]) {
         level++;
@@ -98,59 +165,41 @@ public final class QueryScheduler implements Service {
       return level;
     }
 
-    private void enqueueQuantum(Task task, CompletableFuture<Void> completion) {
-      long level = computeLevel();
-      try {
-        executor.execute(
-            new Quantum(level, arrivalOrder, () -> runQuantum(level, task, completion)));
-      } catch (RejectedExecutionException e) {
-        completion.completeExceptionally(new UnavailableException("the node is stopping", e));
+    private void enqueueQuantum(Submission submission) {
+      synchronized (QueryScheduler.this) {
+        if (isClosed) {
+          failure.compareAndSet(null, new UnavailableException("the node is stopping"));
+        }
+        if (failure.get() == null) {
+          queue.addQuantum(new Quantum<>(environmentId, computeLevel(), arrivalOrder, submission));
+          return;
+        }
       }
+      failTask(submission);
     }
 
-    private void runQuantum(long queuedLevel, Task task, CompletableFuture<Void> completion) {
-      if (computeLevel() > queuedLevel) {
-        // Another task of the query has used up this level meanwhile.
-        enqueueQuantum(task, completion);
-        return;
-      }
+    private void runQuantum(Submission submission) {
       long startNs = System.nanoTime();
-      if (startNs - createdNs > timeoutNs) {
-        cancelTasks(
-            new UnavailableException("the query exceeded its time limit; shorten the time range"));
-      }
       boolean hasNextStep = true;
+      RUNNING_GROUP.set(this);
       try {
-        while (hasNextStep && failure.get() == null && System.nanoTime() - startNs < QUANTUM_NS) {
-          hasNextStep = task.runStep(SELECTIONS.get());
-        }
+        do {
+          checkActive();
+          hasNextStep = submission.task().runStep(SELECTIONS.get());
+        } while (hasNextStep && System.nanoTime() - startNs < QUANTUM_NS);
       } catch (RuntimeException e) {
         cancelTasks(e);
       }
       usedNs.addAndGet(System.nanoTime() - startNs);
-      RuntimeException cause = failure.get();
-      if (cause != null) {
-        completion.completeExceptionally(cause);
-      } else if (hasNextStep) {
-        enqueueQuantum(task, completion);
+      if (hasNextStep) {
+        enqueueQuantum(submission);
       } else {
-        completion.complete(null);
+        submission.completion().complete(null);
       }
     }
-  }
 
-  private record Quantum(long level, long arrivalOrder, Runnable action)
-      implements Runnable, Comparable<Quantum> {
-    @Override
-    public void run() {
-      action.run();
-    }
-
-    @Override
-    public int compareTo(Quantum other) {
-      return level != other.level
-          ? Long.compare(level, other.level)
-          : Long.compare(arrivalOrder, other.arrivalOrder);
+    private void failTask(Submission submission) {
+      submission.completion().completeExceptionally(requireNonNull(failure.get()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.query.protocol;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +17,21 @@ public final class Frames {
     return buffer.array();
   }
 
+  public static void writeFrame(OutputStream output, byte[] frame) throws IOException {
+    output.write(ByteBuffer.allocate(Integer.BYTES).putInt(frame.length).array());
+    output.write(frame);
+  }
+
+  public static byte[] readFrame(ByteBuffer input) {
+    byte[] frame = new byte[input.getInt()];
+    input.get(frame);
+    return frame;
+  }
+
   public static List<byte[]> splitFrames(byte[] bytes) {
     List<byte[]> frames = new ArrayList<>();
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    while (buffer.hasRemaining()) {
-      frames.add(new byte[buffer.getInt()]);
-      buffer.get(frames.getLast());
+    for (ByteBuffer input = ByteBuffer.wrap(bytes); input.hasRemaining(); ) {
+      frames.add(readFrame(input));
     }
     return frames;
   }

@@ -7,7 +7,10 @@ import dev.baton.query.spec.EventScope;
 import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.Ranking;
 import dev.baton.query.spec.TimeRange;
+import dev.baton.scan.Filter;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a node computes from its replicas. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -15,6 +18,8 @@ import java.util.List;
   @JsonSubTypes.Type(ShardOperation.Aggregation.class),
   @JsonSubTypes.Type(ShardOperation.GroupCounting.class),
   @JsonSubTypes.Type(ShardOperation.CandidateAggregation.class),
+  @JsonSubTypes.Type(ShardOperation.MetricAggregation.class),
+  @JsonSubTypes.Type(ShardOperation.NameCheck.class),
   @JsonSubTypes.Type(ShardOperation.Search.class),
   @JsonSubTypes.Type(ShardOperation.DatasetListing.class),
   @JsonSubTypes.Type(ShardOperation.FieldListing.class),
@@ -40,6 +45,29 @@ public sealed interface ShardOperation {
       Aggregation aggregation, long[] groupHashes, long excludedWeight, List<Coverage> coverage)
       implements ShardOperation {}
 
+  /**
+   * Runs {@code aggregation} on the increases of counters and the buckets of histograms. Needs
+   * feature level 2.
+   */
+  record MetricAggregation(Aggregation aggregation) implements ShardOperation {}
+
+  /**
+   * Runs {@code operation}, and finds which of {@code dataset} and its {@code columns} have no
+   * event in {@code range}. Needs feature level 2.
+   */
+  record NameCheck(ShardOperation operation, String dataset, TimeRange range, List<String> columns)
+      implements ShardOperation {
+    /**
+     * Honeycomb resolves these on other spans of the trace. An event's own field may also have one.
+     */
+    public static final Pattern RELATIONAL_PREFIX =
+        Pattern.compile("(root|parent|child|none|any[23]?)\\.");
+
+    public NameCheck withOperation(ShardOperation next) {
+      return new NameCheck(next, dataset, range, columns);
+    }
+  }
+
   /** Finds the {@code limit} newest events. */
   record Search(EventScope scope, int limit, boolean oldestFirst) implements ShardOperation {}
 
@@ -51,4 +79,42 @@ public sealed interface ShardOperation {
 
   /** Reads a page of one partition in order. */
   record Export(long fromSequence, int limit) implements ShardOperation {}
+
+  /** Returns the filters of its scope and of its calculations. */
+  default List<Filter> listFilters() {
+    return switch (this) {
+      case Aggregation aggregation ->
+          Stream.concat(
+                  aggregation.scope().filters().stream(),
+                  aggregation.grouping().listFilters().stream())
+              .toList();
+      case GroupCounting counting -> counting.aggregation().listFilters();
+      case CandidateAggregation candidates -> candidates.aggregation().listFilters();
+      case MetricAggregation metrics -> metrics.aggregation().listFilters();
+      case NameCheck check -> check.operation().listFilters();
+      case Search search -> search.scope().filters();
+      case DatasetListing _, FieldListing _, Export _ -> List.of();
+    };
+  }
+
+  /** Returns an upper estimate of the heap that its compiled filters take. */
+  default long estimateFilterBytes() {
+    return listFilters().stream().mapToLong(Filter::estimateBytes).sum();
+  }
+
+  /** Tells a user how to make it need less memory. */
+  default String describeMemoryRemedy() {
+    return switch (this) {
+      case Aggregation _, GroupCounting _, CandidateAggregation _ ->
+          "use fewer breakdowns, a larger granularity, more filters or a shorter time range";
+      case MetricAggregation _ ->
+          "select fewer data points, with more filters or a shorter time range";
+      case NameCheck check -> check.operation().describeMemoryRemedy();
+      case Search _, Export _ -> "use a lower limit";
+      case DatasetListing _ ->
+          "there are too many dataset names; list the recent ones with ?time_range=SECONDS";
+      case FieldListing _ ->
+          "there are too many column names; list those of one dataset, or the recent ones with ?time_range=SECONDS";
+    };
+  }
 }

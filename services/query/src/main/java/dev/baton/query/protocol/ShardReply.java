@@ -32,6 +32,13 @@ public record ShardReply(
     static final Details NONE = new Details(Map.of(), Map.of());
   }
 
+  /** Removes the partial results, so that each can be freed as soon as it is merged. */
+  public List<byte[]> takePartials() {
+    List<byte[]> taken = List.copyOf(partials);
+    partials.clear();
+    return taken;
+  }
+
   public long countPartialBytes() {
     long byteCount = 0;
     for (byte[] partial : partials) {

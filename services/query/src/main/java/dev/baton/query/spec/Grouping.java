@@ -1,26 +1,42 @@
 package dev.baton.query.spec;
 
-import dev.baton.common.InvalidInputException;
 import dev.baton.scan.Calculation;
+import dev.baton.scan.Filter;
+import dev.baton.scan.Formula;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query aggregates.
  *
  * @param granularitySeconds the width of a time bucket, or 0 for no series
  * @param usageMode whether to ignore sample rates
+ * @param formulas null if there are none, so that a node at feature level 1 can parse the rest
  */
 public record Grouping(
     List<Calculation> calculations,
     List<String> breakdowns,
     long granularitySeconds,
-    boolean usageMode) {
-  public Grouping {
-    for (Calculation calculation : calculations) {
-      if (breakdowns.contains(calculation.toString())) {
-        throw new InvalidInputException(
-            "breakdowns: \"" + calculation + "\" has the same result key as a calculation");
-      }
-    }
+    boolean usageMode,
+    @Nullable List<Formula> formulas) {
+  public List<Formula> listFormulas() {
+    return Objects.requireNonNullElse(formulas, List.of());
+  }
+
+  /** Returns the keys of the calculations and formulas in a result. */
+  public List<String> listResultKeys() {
+    return Stream.concat(
+            calculations.stream().map(Calculation::toString),
+            listFormulas().stream().map(Formula::name))
+        .toList();
+  }
+
+  /** Returns the filters of all calculations. */
+  public List<Filter> listFilters() {
+    return calculations.stream()
+        .flatMap(calculation -> calculation.listFilters().stream())
+        .toList();
   }
 }

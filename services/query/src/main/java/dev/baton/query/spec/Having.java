@@ -1,5 +1,7 @@
 package dev.baton.query.spec;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.InvalidInputException;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
@@ -7,11 +9,18 @@ import dev.baton.scan.FilterOperator;
 import dev.baton.scan.Specifications;
 import org.jspecify.annotations.Nullable;
 
-/** A condition on a calculation's result over a whole group. A missing result fails it. */
+/**
+ * A condition on a result over a whole group, which a missing result fails. Without {@code
+ * calculateOp}, {@code column} is the name of a calculation or formula.
+ */
 public record Having(
-    CalculationOperator calculateOp, @Nullable String column, FilterOperator op, Number value) {
+    @Nullable CalculationOperator calculateOp,
+    @Nullable String column,
+    FilterOperator op,
+    Number value) {
   public Having {
-    Specifications.requireField(calculateOp, "calculate_op");
+    Specifications.requireField(
+        calculateOp == null ? column : calculateOp, "calculate_op or column");
     Specifications.requireField(op, "op");
     Specifications.requireField(value, "value");
     if (!op.isComparison()) {
@@ -22,7 +31,9 @@ public record Having(
     }
   }
 
-  public Calculation toCalculation() {
-    return new Calculation(calculateOp, column);
+  public String toResultKey() {
+    return calculateOp == null
+        ? requireNonNull(column)
+        : new Calculation(calculateOp, column).toString();
   }
 }

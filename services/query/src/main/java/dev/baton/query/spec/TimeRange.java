@@ -42,6 +42,10 @@ public record TimeRange(long startSeconds, long endSeconds) {
     return new TimeRange(start, end);
   }
 
+  public long countSeconds() {
+    return endSeconds - startSeconds;
+  }
+
   static void checkSeconds(String field, @Nullable Long seconds, long minimum) {
     if (seconds != null && (seconds < minimum || seconds > MAX_SECONDS)) {
       throw new InvalidInputException(

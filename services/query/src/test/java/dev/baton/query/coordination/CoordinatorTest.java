@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.ManualEventLoop;
@@ -152,7 +153,7 @@ final class CoordinatorTest {
                 new Consistency(List.of(), allowStale, null),
                 new ShardOperation.DatasetListing(TimeRange.ALL)),
             loop.monotonicMs(),
-            new QueryMemoryPool(MAX_QUERY_BYTES, MAX_QUERY_BYTES).openReservation());
+            new QueryMemoryPool(MAX_QUERY_BYTES, 2L * MAX_QUERY_BYTES).openReservation(1, ""));
     loop.advanceTime(durationMs);
     return answer;
   }
@@ -197,6 +198,7 @@ final class CoordinatorTest {
             metadata,
             new ScriptedNodes(),
             new SimpleMeterRegistry()),
+        () -> FeatureGate.INITIAL_LEVEL,
         loop,
         new Coordinator.LocalNode("without-replicas", _ -> new CompletableFuture<>()));
   }

@@ -2,36 +2,101 @@ package dev.baton.query.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 final class QuerySchedulerTest {
+  private final QueryScheduler scheduler = new QueryScheduler(1);
+  private final Semaphore stepPermits = new Semaphore(0);
+
+  @AfterEach
+  void closeScheduler() {
+    scheduler.close();
+    stepPermits.release(1000);
+  }
+
   @Test
-  void smallQueryCompletesWhileLargeOneOccupiesTheOnlyThread() throws Exception {
-    try (QueryScheduler scheduler = new QueryScheduler(1)) {
-      QueryScheduler.TaskGroup large = scheduler.createGroup();
-      CompletableFuture<Void> endless = large.submitTask(_ -> true);
-      scheduler.createGroup().submitTask(_ -> false).get(30, TimeUnit.SECONDS);
-      assertThat(endless).isNotDone();
-      large.cancelTasks(new UnavailableException("time limit"));
-      assertThatThrownBy(() -> Futures.awaitResult(endless)).hasMessage("time limit");
-    }
+  void smallQueryOvertakesLargeOneOfItsEnvironment() throws Exception {
+    QueryScheduler.TaskGroup large = createGroup(1);
+    CompletableFuture<Void> endless = large.submitTask(_ -> true);
+
+    createGroup(1).submitTask(_ -> false).get();
+
+    assertThat(endless).isNotDone();
+    large.cancelTasks(new UnavailableException("time limit"));
+    assertThatThrownBy(() -> Futures.awaitResult(endless)).hasMessage("time limit");
+  }
+
+  @Test
+  void otherEnvironmentRunsWhileAStepBlocksTheOnlyThread() throws Exception {
+    List<CompletableFuture<Void>> heavy =
+        Stream.generate(() -> submitBlockedStep(createGroup(1))).limit(150).toList();
+
+    createGroup(2).submitTask(_ -> false).get();
+
+    assertThat(heavy).noneMatch(CompletableFuture::isDone);
+    assertThat(stepPermits.getQueueLength()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void cancelledTaskEndsWithoutWaitingForAThread() {
+    submitBlockedStep(createGroup(1));
+    QueryScheduler.TaskGroup group = createGroup(1);
+    CompletableFuture<Void> waiting = submitBlockedStep(group);
+
+    group.cancelTasks(new UnavailableException("cancelled"));
+
+    assertThat(waiting).isCompletedExceptionally();
   }
 
   @Test
   void failureOfOneTaskEndsItsGroup() {
-    try (QueryScheduler scheduler = new QueryScheduler(2)) {
-      QueryScheduler.TaskGroup group = scheduler.createGroup();
-      CompletableFuture<Void> endless = group.submitTask(_ -> true);
-      group.submitTask(_ -> {
-        throw new InvalidInputException("memory limit");
-      });
-      assertThatThrownBy(() -> Futures.awaitResult(endless)).hasMessage("memory limit");
+    QueryScheduler.TaskGroup group = createGroup(1);
+    CompletableFuture<Void> endless = group.submitTask(_ -> true);
+    group.submitTask(_ -> {
+      throw new InvalidInputException("memory limit");
+    });
+
+    assertThatThrownBy(() -> Futures.awaitResult(endless)).hasMessage("memory limit");
+  }
+
+  @Test
+  void environmentsGetEqualTimeWhateverTheirQueryCountsAndStepLengths() {
+    RunQueue<Integer> queue = new RunQueue<>(1, 0);
+    for (int query = 0; query <= 100; query++) {
+      queue.addQuantum(new RunQueue.Quantum<>(query < 100 ? 0 : 1, 0, query, query));
     }
+    long[] stepNs = {50, 2};
+    long[] usedNs = {0, 0};
+    for (long nowNs = 0; nowNs < 100_000; ) {
+      RunQueue.Quantum<Integer> quantum = queue.startQuantum(nowNs);
+      nowNs += stepNs[quantum.environmentId()];
+      usedNs[quantum.environmentId()] += stepNs[quantum.environmentId()];
+      queue.addQuantum(quantum);
+      queue.finishQuantum(quantum, nowNs);
+    }
+    assertThat(usedNs[1]).isCloseTo(usedNs[0], withinPercentage(1));
+  }
+
+  private QueryScheduler.TaskGroup createGroup(int environmentId) {
+    return scheduler.createGroup(environmentId, 30_000);
+  }
+
+  private CompletableFuture<Void> submitBlockedStep(QueryScheduler.TaskGroup group) {
+    return group.submitTask(_ -> {
+      stepPermits.acquireUninterruptibly();
+      return false;
+    });
   }
 }

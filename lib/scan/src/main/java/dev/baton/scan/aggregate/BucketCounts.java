@@ -1,0 +1,129 @@
+package dev.baton.scan.aggregate;
+
+import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.metric.HistogramPoint;
+import dev.baton.scan.metric.HistogramPoint.Bucket;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+
+/** The sum of histogram points, whose bucket layouts may differ. */
+final class BucketCounts {
+  static final int EMPTY_BYTES = 192;
+  private static final int BUCKET_BYTES = 104;
+
+  private record Bounds(double lower, double upper) {}
+
+  private final Map<Bounds, Long> counts = new HashMap<>();
+  private final MemoryMeter memory;
+  private double minimum = Double.POSITIVE_INFINITY;
+  private double maximum = Double.NEGATIVE_INFINITY;
+
+  BucketCounts(MemoryMeter memory) {
+    this.memory = memory;
+  }
+
+  boolean isEmpty() {
+    return counts.isEmpty();
+  }
+
+  void addPoint(HistogramPoint point, long weight) {
+    for (Bucket bucket : point.buckets()) {
+      Bounds bounds = new Bounds(bucket.lower(), bucket.upper());
+      if (!counts.containsKey(bounds)) {
+        memory.addBytes(BUCKET_BYTES);
+      }
+      counts.merge(bounds, bucket.count() * weight, Long::sum);
+      minimum = Math.min(minimum, point.minimum());
+      maximum = Math.max(maximum, point.maximum());
+    }
+  }
+
+  /** Returns the sum as one point, whose buckets are in no order and may overlap. */
+  HistogramPoint toPoint() {
+    List<Bucket> buckets = new ArrayList<>();
+    counts.forEach(
+        (bounds, count) -> buckets.add(new Bucket(bounds.lower(), bounds.upper(), count)));
+    return new HistogramPoint(buckets, minimum, maximum);
+  }
+
+  /** Returns the buckets, narrowed to the extremes, and {@code others}, in ascending order. */
+  List<HeatmapBucket> listBuckets(List<HeatmapBucket> others) {
+    List<HeatmapBucket> buckets = new ArrayList<>(others);
+    counts.forEach((bounds, count) ->
+        buckets.add(
+            new HeatmapBucket(
+                Math.clamp(bounds.lower(), minimum, maximum),
+                Math.clamp(bounds.upper(), minimum, maximum),
+                count)));
+    buckets.sort(
+        Comparator.comparingDouble(HeatmapBucket::lower).thenComparingDouble(HeatmapBucket::upper));
+    return buckets;
+  }
+
+  /** Joins those of {@code sorted} that overlap, so that all counts stay exact. */
+  static List<HeatmapBucket> joinOverlaps(List<HeatmapBucket> sorted) {
+    List<HeatmapBucket> joined = new ArrayList<>();
+    for (HeatmapBucket bucket : sorted) {
+      if (!joined.isEmpty()
+          && (bucket.lower() < joined.getLast().upper()
+              || bucket.upper() == joined.getLast().lower())) {
+        HeatmapBucket last = joined.removeLast();
+        joined.add(
+            new HeatmapBucket(
+                last.lower(),
+                Math.max(last.upper(), bucket.upper()),
+                last.count() + bucket.count()));
+      } else {
+        joined.add(bucket);
+      }
+    }
+    return joined;
+  }
+
+  /** Returns a percentile of values that are spread evenly within each of {@code buckets}. */
+  static double interpolatePercentile(List<HeatmapBucket> buckets, int permille) {
+    double[] bounds =
+        buckets.stream()
+            .flatMapToDouble(bucket -> DoubleStream.of(bucket.lower(), bucket.upper()))
+            .sorted()
+            .toArray();
+    double rank = countValues(buckets, Double.POSITIVE_INFINITY, true) * permille / 1000;
+    int low = 0;
+    int high = bounds.length - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (countValues(buckets, bounds[middle], true) >= rank) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    double upperCount = countValues(buckets, bounds[high], false);
+    if (high == 0 || upperCount <= rank) {
+      return bounds[high];
+    }
+    double lowerCount = countValues(buckets, bounds[high - 1], true);
+    double fraction = (rank - lowerCount) / (upperCount - lowerCount);
+    return bounds[high - 1] * (1 - fraction) + bounds[high] * fraction;
+  }
+
+  /** Returns the number of values below {@code limit}, or also at it if {@code isInclusive}. */
+  private static double countValues(
+      List<HeatmapBucket> buckets, double limit, boolean isInclusive) {
+    double count = 0;
+    for (HeatmapBucket bucket : buckets) {
+      if (bucket.upper() < limit || (isInclusive && bucket.upper() == limit)) {
+        count += (double) bucket.count();
+      } else if (bucket.lower() < limit) {
+        count +=
+            (double) bucket.count()
+                * ((limit - bucket.lower()) / (bucket.upper() - bucket.lower()));
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,259 @@
+package dev.baton.scan.aggregate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.baton.block.Block;
+import dev.baton.scan.Calculation;
+import dev.baton.scan.CalculationOperator;
+import dev.baton.scan.ColumnValues;
+import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.RowFilter;
+import dev.baton.scan.RowSelection;
+import dev.baton.scan.metric.CounterFormat;
+import dev.baton.scan.metric.CumulativeSeries;
+import dev.baton.scan.metric.HistogramFormat;
+import dev.baton.scan.metric.MetricField;
+import dev.baton.scan.metric.MetricKind;
+import dev.baton.scan.metric.MetricKind.Treatment;
+import dev.baton.scan.metric.SeriesStarts;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mergeable state, for many cells, of the calculations that can share one accumulator. It
+ * applies their filters, and treats metric data points according to their kind. Not thread-safe.
+ */
+public final class CalculationState {
+  private final List<Calculation> calculations;
+  private final @Nullable RowFilter filter;
+  private final Accumulator accumulator;
+  private final @Nullable CumulativeSeries<?> series;
+  private final MemoryMeter memory;
+  private int capacity;
+
+  /**
+   * Creates a state without cells.
+   *
+   * @param calculations all with the same {@link #getSharedCalculation}
+   * @param derivesMetrics if false, cumulative counters and histograms cause a {@link
+   *     DerivedMetricException}
+   */
+  public CalculationState(
+      List<Calculation> calculations, boolean derivesMetrics, MemoryMeter memory) {
+    Calculation shared = getSharedCalculation(calculations.getFirst());
+    String field = Objects.requireNonNullElse(shared.column(), "");
+    this.calculations = calculations;
+    this.memory = memory;
+    this.filter =
+        shared.filters() == null
+            ? null
+            : RowFilter.compile(
+                DatasetFilter.of(DatasetFilter.ALL_DATASETS),
+                shared.filters(),
+                Objects.requireNonNullElse(shared.filterCombination(), FilterCombination.AND));
+    this.accumulator =
+        switch (shared.op()) {
+          case COUNT -> new CountAccumulator();
+          case SUM -> new SumAccumulator(field);
+          case MIN, MAX -> new ExtremeAccumulator(field, shared.op() == CalculationOperator.MAX);
+          case COUNT_DISTINCT -> new DistinctAccumulator(field, memory);
+          default ->
+              derivesMetrics
+                  ? new HistogramAccumulator(field, memory)
+                  : new DistributionAccumulator(field, memory);
+        };
+    this.series = derivesMetrics ? createSeries(new MetricField(field), accumulator, memory) : null;
+  }
+
+  /** Returns one representative of all calculations that share a state with {@code calculation}. */
+  public static Calculation getSharedCalculation(Calculation calculation) {
+    CalculationOperator op =
+        switch (calculation.op()) {
+          case AVG, RATE_SUM -> CalculationOperator.SUM;
+          default ->
+              calculation.op().isDistribution() ? CalculationOperator.HEATMAP : calculation.op();
+        };
+    return new Calculation(
+        op, calculation.column(), null, calculation.filters(), calculation.filterCombination());
+  }
+
+  /** Makes the cells below {@code cellCount} usable. */
+  public void reserveCells(int cellCount) {
+    if (cellCount > capacity) {
+      int length = Math.max(cellCount, capacity + capacity / 2);
+      memory.addBytes((long) accumulator.getCellBytes() * (length - capacity));
+      accumulator.resizeArrays(length);
+      capacity = length;
+    }
+  }
+
+  /**
+   * Adds the row at each position of {@code rows}, with that position's weight, to that position's
+   * cell. Throws {@code InvalidInputException} if a calculation has no meaning for a row.
+   */
+  public void addRows(Block block, RowSelection rows, int[] cells, long[] weights) {
+    WeightedRows selected = applyFilter(new WeightedRows(block, rows, cells, weights));
+    String column = calculations.getFirst().column();
+    if (column == null || !MetricField.mightHavePoints(block)) {
+      addValues(selected);
+      return;
+    }
+    MetricField field = new MetricField(column);
+    MetricKind[] kinds = field.classifyRows(block, selected.rows());
+    Set<MetricKind> presentKinds = EnumSet.noneOf(MetricKind.class);
+    Collections.addAll(presentKinds, kinds);
+    for (MetricKind kind : presentKinds) {
+      WeightedRows points =
+          presentKinds.size() == 1
+              ? selected
+              : selected.selectPositions(position -> kinds[position] == kind);
+      if (kind == MetricKind.VALUE) {
+        addValues(points);
+      } else {
+        addPoints(field, kind, points);
+      }
+    }
+  }
+
+  /** Takes rows from before the time range, whose cumulative points precede those within it. */
+  public void addBaselineRows(Block block, RowSelection rows) {
+    if (series == null) {
+      return;
+    }
+    int[] cells = rows.clearCells();
+    Arrays.fill(cells, 0, rows.size(), CumulativeSeries.NO_CELL);
+    WeightedRows selected = applyFilter(new WeightedRows(block, rows, cells, rows.fillWeights(1)));
+    MetricKind[] kinds =
+        new MetricField(requireNonNull(calculations.getFirst().column()))
+            .classifyRows(block, selected.rows());
+    MetricKind cumulative =
+        accumulator instanceof SumAccumulator
+            ? MetricKind.COUNTER
+            : MetricKind.CUMULATIVE_HISTOGRAM;
+    WeightedRows points = selected.selectPositions(position -> kinds[position] == cumulative);
+    if (points.rows().size() > 0) {
+      series.addRows(block, points.rows(), points.cells());
+    }
+  }
+
+  /** Writes one cell, without the points of unresolved series. */
+  public void writeCell(int cell, CodedOutputStream output) throws IOException {
+    accumulator.writeState(cell, output);
+  }
+
+  /** Adds to {@code cell} what {@link #writeCell} wrote. */
+  public void mergeCell(int cell, CodedInputStream input) throws IOException {
+    accumulator.mergeState(cell, input);
+  }
+
+  public void writeCells(int cellCount, CodedOutputStream output) throws IOException {
+    for (int cell = 0; cell < cellCount; cell++) {
+      writeCell(cell, output);
+    }
+    if (series != null) {
+      series.writeState(output);
+    }
+  }
+
+  /** Adds each cell that {@link #writeCells} wrote to its entry in {@code targetCells}. */
+  public void mergeCells(int[] targetCells, CodedInputStream input) throws IOException {
+    for (int cell : targetCells) {
+      mergeCell(cell, input);
+    }
+    if (series != null) {
+      series.mergeState(targetCells, input);
+    }
+  }
+
+  /** After the last merge, adds the increases of one series. Returns false if none was left. */
+  public boolean resolveNextSeries(SeriesStarts starts) {
+    return series != null && series.resolveNextSeries(starts);
+  }
+
+  /**
+   * Returns a {@code Long}, a {@code Double}, a list of {@link HeatmapBucket}, or null for no
+   * value. The caller derives {@code RATE_SUM} from {@code SUM}.
+   */
+  public @Nullable Object getResult(int cell, CalculationOperator op) {
+    return accumulator.getResult(cell, op);
+  }
+
+  /** Limits the encoded state of {@code cell} to about 16 KiB. Only a histogram can exceed that. */
+  public void trimState(int cell) {
+    accumulator.trimState(cell);
+  }
+
+  private static @Nullable CumulativeSeries<?> createSeries(
+      MetricField field, Accumulator accumulator, MemoryMeter memory) {
+    return switch (accumulator) {
+      case SumAccumulator sums ->
+          new CumulativeSeries<>(
+              field,
+              new CounterFormat(),
+              (increase, cell) -> sums.addNumber(cell, increase.value()),
+              memory);
+      case HistogramAccumulator histograms ->
+          new CumulativeSeries<>(
+              field,
+              new HistogramFormat(),
+              (increase, cell) -> histograms.addPoint(cell, increase, 1),
+              memory);
+      default -> null;
+    };
+  }
+
+  private WeightedRows applyFilter(WeightedRows all) {
+    RowFilter condition = filter;
+    return condition == null
+        ? all
+        : all.selectSubset(subset -> condition.retainRows(all.block(), subset));
+  }
+
+  /** Adds rows that are not points of this metric, and so may lack the field. */
+  private void addValues(WeightedRows values) {
+    for (Calculation calculation : calculations) {
+      if (MetricKind.VALUE.getTreatment(calculation.op()) == Treatment.REFUSED) {
+        String field = requireNonNull(calculation.column());
+        Consumer<ColumnValues> refuseAny =
+            numbers -> {
+              if (numbers.size() > 0) {
+                throw MetricKind.VALUE.createRefusal(calculation.op(), field);
+              }
+            };
+        values.rows().readNumbers(values.block(), field.getBytes(UTF_8), refuseAny, refuseAny);
+      }
+    }
+    if (values.rows().size() > 0) {
+      accumulator.addRows(values.block(), values.rows(), values.cells(), values.weights());
+    }
+  }
+
+  private void addPoints(MetricField field, MetricKind kind, WeightedRows points) {
+    for (Calculation calculation : calculations) {
+      if (kind.getTreatment(calculation.op()) == Treatment.REFUSED) {
+        throw kind.createRefusal(calculation.op(), field.name());
+      }
+    }
+    if (kind.getTreatment(calculations.getFirst().op()) == Treatment.DIRECT) {
+      accumulator.addRows(points.block(), points.rows(), points.cells(), points.weights());
+    } else if (series == null) {
+      throw new DerivedMetricException(field.name());
+    } else if (kind == MetricKind.DELTA_HISTOGRAM) {
+      ((HistogramAccumulator) accumulator).addDeltaPoints(field, points);
+    } else {
+      series.addRows(points.block(), points.rows(), points.cells());
+    }
+  }
+}

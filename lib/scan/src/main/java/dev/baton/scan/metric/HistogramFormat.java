@@ -1,0 +1,76 @@
+package dev.baton.scan.metric;
+
+import dev.baton.block.Block;
+import dev.baton.scan.RowSelection;
+import dev.baton.scan.metric.HistogramPoint.Bucket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The points of explicit and exponential histograms. */
+public final class HistogramFormat implements PointFormat<HistogramPoint> {
+  private static final int BUCKET_BYTES = 2 * Double.BYTES + Long.BYTES;
+
+  @Override
+  public IntFunction<@Nullable HistogramPoint> readPoints(
+      MetricField field, Block block, RowSelection rows) {
+    return new HistogramReader(field.name(), new PointFields(block, rows))::readPoint;
+  }
+
+  @Override
+  public byte[] encodePoint(HistogramPoint point) {
+    ByteBuffer output =
+        ByteBuffer.allocate(2 * Double.BYTES + BUCKET_BYTES * point.buckets().size());
+    output.putDouble(point.minimum()).putDouble(point.maximum());
+    for (Bucket bucket : point.buckets()) {
+      output.putDouble(bucket.lower()).putDouble(bucket.upper()).putLong(bucket.count());
+    }
+    return output.array();
+  }
+
+  @Override
+  public HistogramPoint decodePoint(ByteBuffer input) {
+    double minimum = input.getDouble();
+    double maximum = input.getDouble();
+    List<Bucket> buckets = new ArrayList<>();
+    while (input.hasRemaining()) {
+      buckets.add(new Bucket(input.getDouble(), input.getDouble(), input.getLong()));
+    }
+    return new HistogramPoint(buckets, minimum, maximum);
+  }
+
+  @Override
+  public double getProgress(HistogramPoint point) {
+    return point.buckets().stream().mapToDouble(bucket -> (double) bucket.count()).sum();
+  }
+
+  /**
+   * An exponential histogram joins buckets as its range grows, so each earlier bucket lies within a
+   * later one. If one does not, or a count has fallen, the series was reset.
+   */
+  @Override
+  public HistogramPoint subtractPoint(HistogramPoint point, HistogramPoint previous) {
+    List<Bucket> earlier = previous.buckets();
+    List<Bucket> increases = new ArrayList<>();
+    int index = 0;
+    for (Bucket bucket : point.buckets()) {
+      long count = bucket.count();
+      while (index < earlier.size()
+          && earlier.get(index).lower() >= bucket.lower()
+          && earlier.get(index).upper() <= bucket.upper()) {
+        count -= earlier.get(index++).count();
+      }
+      if (count < 0) {
+        return point;
+      }
+      if (count > 0) {
+        increases.add(new Bucket(bucket.lower(), bucket.upper(), count));
+      }
+    }
+    return index < earlier.size()
+        ? point
+        : new HistogramPoint(increases, point.minimum(), point.maximum());
+  }
+}

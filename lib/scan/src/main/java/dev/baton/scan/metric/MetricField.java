@@ -1,0 +1,164 @@
+package dev.baton.scan.metric;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.baton.block.Block;
+import dev.baton.block.Column;
+import dev.baton.scan.ColumnValues;
+import dev.baton.scan.RowSelection;
+import dev.baton.scan.ValueHashes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A calculation's field, which may name an OTLP metric or one of its values. It recognizes data
+ * points by the fields that ingest gives them. Immutable.
+ */
+public final class MetricField {
+  private static final String NAME = "metric.name";
+  private static final String TYPE = "metric.type";
+  private static final byte[] TYPE_UTF8 = TYPE.getBytes(UTF_8);
+  private static final List<String> SUFFIXES =
+      List.of(
+          ".count",
+          ".sum",
+          ".min",
+          ".max",
+          ".bucket_counts",
+          ".explicit_bounds",
+          ".scale",
+          ".zero_count",
+          ".zero_threshold",
+          ".positive",
+          ".negative",
+          ".quantile_values");
+
+  /** These may change within a series. */
+  private static final Set<String> DESCRIPTIVE_FIELDS =
+      Set.of("metric.exemplars", "metric.description");
+
+  private final String name;
+
+  /** One of {@link #SUFFIXES} or empty, and the rest of the name. */
+  private final String suffix;
+
+  private final String stem;
+
+  public MetricField(String name) {
+    this.name = name;
+    int dotIndex = name.lastIndexOf('.');
+    this.stem =
+        dotIndex >= 0 && SUFFIXES.contains(name.substring(dotIndex))
+            ? name.substring(0, dotIndex)
+            : name;
+    this.suffix = name.substring(stem.length());
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Returns false if {@code block} has no data point. Reads only its directory. */
+  public static boolean mightHavePoints(Block block) {
+    return !block.findColumns(TYPE_UTF8).isEmpty();
+  }
+
+  /** Returns what this field means at each position. */
+  public MetricKind[] classifyRows(Block block, RowSelection rows) {
+    MetricKind[] kinds = new MetricKind[rows.size()];
+    Arrays.fill(kinds, MetricKind.VALUE);
+    PointFields fields = new PointFields(block, rows);
+    @Nullable String[] metrics = fields.readTexts(NAME);
+    if (Arrays.stream(metrics).noneMatch(this::isPartOfMetric)) {
+      return kinds;
+    }
+    @Nullable String[] signals = fields.readTexts("meta.signal_type");
+    @Nullable String[] types = fields.readTexts(TYPE);
+    @Nullable String[] temporalities = fields.readTexts("metric.temporality");
+    @Nullable String[] monotonicFlags = fields.readTexts("metric.monotonic");
+    for (int position = 0; position < kinds.length; position++) {
+      if (isPartOfMetric(metrics[position]) && "metric".equals(signals[position])) {
+        String type = String.valueOf(types[position]);
+        boolean isDelta = "delta".equals(temporalities[position]);
+        kinds[position] =
+            name.equals(metrics[position])
+                ? classifyMetric(type, isDelta, "true".equals(monotonicFlags[position]))
+                : classifySuffix(type, isDelta);
+      }
+    }
+    return kinds;
+  }
+
+  /** Returns whether {@code field} holds this metric's values, as opposed to an attribute. */
+  public boolean isValueField(String field, boolean hasSuffixes) {
+    return field.equals(name)
+        || (hasSuffixes && (hasKnownSuffix(field, name) || hasKnownSuffix(field, stem)));
+  }
+
+  /** Returns the field whose decrease means a reset: a histogram's sum may fall without one. */
+  String getMonotonicField() {
+    return suffix.equals(".sum") ? stem + ".count" : name;
+  }
+
+  /**
+   * Returns the ID of each point's series: a hash of its dataset, start time and attributes,
+   * including those of its resource and scope.
+   */
+  long[] hashSeries(Block block, RowSelection rows) {
+    @Nullable String[] types = new PointFields(block, rows).readTexts(TYPE);
+    long[] seriesIds =
+        ValueHashes.hashValues(block.datasetColumn(), rows.readValues(block.datasetColumn()));
+    for (Column column : block.listColumns()) {
+      String field = column.name();
+      if (DESCRIPTIVE_FIELDS.contains(field) || isValueField(field, false)) {
+        continue;
+      }
+      boolean isAlwaysAttribute = !isValueField(field, true);
+      long fieldHash = Hashing.komihash5_0().hashCharsToLong(field);
+      ColumnValues values = rows.readValues(column);
+      long[] hashes = ValueHashes.hashValues(column, values);
+      for (int i = 0; i < hashes.length; i++) {
+        int position = values.positions()[i];
+        if (isAlwaysAttribute || "sum".equals(types[position])) {
+          seriesIds[position] += ValueHashes.combineHashes(fieldHash, hashes[i]);
+        }
+      }
+    }
+    return seriesIds;
+  }
+
+  private boolean isPartOfMetric(@Nullable String metric) {
+    return name.equals(metric) || stem.equals(metric);
+  }
+
+  private static boolean hasKnownSuffix(String field, String metric) {
+    return field.startsWith(metric) && SUFFIXES.contains(field.substring(metric.length()));
+  }
+
+  private static MetricKind classifyMetric(String type, boolean isDelta, boolean isMonotonic) {
+    MetricKind cumulativeSum = isMonotonic ? MetricKind.COUNTER : MetricKind.LEVEL;
+    return switch (type) {
+      case "sum" -> isDelta ? MetricKind.DELTA_SUM : cumulativeSum;
+      case "histogram", "exponential_histogram" ->
+          isDelta ? MetricKind.DELTA_HISTOGRAM : MetricKind.CUMULATIVE_HISTOGRAM;
+      case "summary" -> MetricKind.SUMMARY;
+      default -> MetricKind.VALUE;
+    };
+  }
+
+  private MetricKind classifySuffix(String type, boolean isDelta) {
+    if (type.equals("sum") || type.equals("gauge")) {
+      return MetricKind.VALUE;
+    }
+    return switch (suffix) {
+      case ".count", ".sum", ".zero_count" -> isDelta ? MetricKind.DELTA_SUM : MetricKind.COUNTER;
+      case ".min", ".max", ".scale", ".zero_threshold" ->
+          isDelta ? MetricKind.VALUE : MetricKind.LEVEL;
+      case ".quantile_values" -> MetricKind.SUMMARY;
+      default -> MetricKind.BUCKET_LAYOUT;
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package dev.baton.query;
+
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.spec.EventScope;
+import dev.baton.scan.Calculation;
+import dev.baton.scan.Filter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Applies the feature level to the operation that a request has asked for. */
+final class ExtendedQueries {
+  private ExtendedQueries() {}
+
+  /** Refuses what some node might not execute, and adds the check of names if all can. */
+  static ShardOperation prepareOperation(ShardOperation operation, FeatureGate features) {
+    Set<String> columns = new LinkedHashSet<>();
+    EventScope scope;
+    if (operation instanceof ShardOperation.Aggregation aggregation) {
+      scope = aggregation.scope();
+      for (Calculation calculation : aggregation.grouping().calculations()) {
+        if (calculation.isExtended() || aggregation.grouping().formulas() != null) {
+          features.requireFeature(
+              Feature.EXTENDED_QUERIES, "RATE_SUM, a formula or a named calculation");
+        }
+        Optional.ofNullable(calculation.column()).ifPresent(columns::add);
+      }
+      columns.addAll(aggregation.grouping().breakdowns());
+    } else if (operation instanceof ShardOperation.Search search) {
+      scope = search.scope();
+    } else if (operation instanceof ShardOperation.FieldListing listing) {
+      scope = EventScope.matchingAll(listing.dataset(), listing.range());
+    } else {
+      return operation;
+    }
+    for (Filter filter : operation.listFilters()) {
+      if (filter.isExtended()) {
+        features.requireFeature(Feature.EXTENDED_QUERIES, "a regular expression or ignore_case");
+      }
+      columns.add(filter.column());
+    }
+    return features.isEnabled(Feature.EXTENDED_QUERIES)
+        ? new ShardOperation.NameCheck(
+            operation, scope.dataset(), scope.range(), List.copyOf(columns))
+        : operation;
+  }
+}

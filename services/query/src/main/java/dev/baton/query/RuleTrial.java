@@ -1,0 +1,102 @@
+package dev.baton.query;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.Feature;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.query.coordination.Coordinator;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.spec.Consistency;
+import dev.baton.query.spec.EventScope;
+import dev.baton.query.spec.Grouping;
+import dev.baton.query.spec.Ranking;
+import dev.baton.query.spec.TimeRange;
+import dev.baton.scan.Aggregate;
+import dev.baton.scan.Calculation;
+import dev.baton.scan.Filter;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.FilterOperator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Tries a new rule on recent events, because only they show whether a field is a metric, and
+ * whether a name such as {@code root.name} is a field of the events themselves. Thread-safe; it
+ * blocks.
+ */
+public final class RuleTrial {
+  private static final long RANGE_SECONDS = 600;
+  private static final long TIMEOUT_MS = 1000;
+  private static final Filter IS_DATA_POINT =
+      new Filter("meta.signal_type", FilterOperator.EQUAL, "metric");
+
+  private final QueryRunner runner;
+
+  RuleTrial(QueryRunner runner) {
+    this.runner = runner;
+  }
+
+  /**
+   * Throws {@link InvalidInputException} if the rule could not have a right value. A trial that
+   * cannot be completed accepts the rule.
+   *
+   * @param columns every field that the rule names
+   */
+  public void checkRule(
+      Environment environment,
+      String dataset,
+      List<Filter> filters,
+      FilterCombination combination,
+      List<Calculation> calculations,
+      List<String> columns) {
+    List<String> relationalColumns =
+        columns.stream()
+            .filter(
+                column -> ShardOperation.NameCheck.RELATIONAL_PREFIX.matcher(column).lookingAt())
+            .distinct()
+            .toList();
+    if (relationalColumns.isEmpty()
+        && calculations.stream().allMatch(calculation -> calculation.column() == null)) {
+      return;
+    }
+    TimeRange range =
+        TimeRange.resolveFields(RANGE_SECONDS, null, null, System.currentTimeMillis());
+    List<Filter> pointFilters =
+        combination == FilterCombination.AND
+            ? Stream.concat(Stream.of(IS_DATA_POINT), filters.stream()).toList()
+            : filters;
+    ShardOperation operation =
+        new ShardOperation.Aggregation(
+            new EventScope(dataset, range, pointFilters, combination),
+            new Grouping(
+                calculations.isEmpty() ? List.of(Calculation.COUNT) : calculations,
+                List.of(),
+                0,
+                false,
+                null),
+            new Ranking(List.of(), List.of(), 1),
+            true);
+    if (runner.features().isEnabled(Feature.EXTENDED_QUERIES)) {
+      operation = new ShardOperation.NameCheck(operation, dataset, range, relationalColumns);
+    }
+    runTrial(
+        QueryRoutes.createQuery(environment, new Consistency(List.of(), true, null), operation));
+  }
+
+  private void runTrial(Coordinator.Query query) {
+    CompletableFuture<Boolean> timeout =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    try {
+      runner.runPasses(query, ThreadEventLoop.readMonotonicMs(), timeout);
+    } catch (ConflictException derivedMetric) {
+      throw new InvalidInputException(
+          Aggregate.describeDerivedMetric(derivedMetric), derivedMetric);
+    } catch (UnavailableException _) {
+      // The rule's status reports a refused metric once the jobs meet it.
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.baton.query.collector;
+
+import dev.baton.block.Block;
+import dev.baton.common.InvalidInputException;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.spec.Coverage;
+import dev.baton.query.spec.EventScope;
+import dev.baton.replica.StoredBlock;
+import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.Filter;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.FilterOperator;
+import dev.baton.scan.RowFilter;
+import dev.baton.scan.RowSelection;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds {@code not_found} to the answer of another collector. It looks at blocks only until it has
+ * seen every name. Its partial result is a flag for the dataset and for each column, followed by
+ * that of the other collector.
+ */
+final class NameCollector implements Collector {
+
+  private record NotFound(@Nullable String dataset, List<String> columns) {}
+
+  private final ShardOperation.NameCheck check;
+  private final Collector delegate;
+  private final ScopeFilter datasetScope;
+  private final Map<String, RowFilter> missingColumns = new LinkedHashMap<>();
+  private boolean isDatasetFound;
+  private boolean isDelegateScanning = true;
+
+  NameCollector(ShardOperation.NameCheck check, Collector delegate) {
+    this.check = check;
+    this.delegate = delegate;
+    this.datasetScope = ScopeFilter.compile(EventScope.matchingAll(check.dataset(), check.range()));
+    this.isDatasetFound =
+        DatasetFilter.foldName(check.dataset()).equals(DatasetFilter.ALL_DATASETS);
+    check.columns().forEach(column -> missingColumns.put(column, compileExistence(column)));
+  }
+
+  @Override
+  public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
+    if (isAnyNameMissing()) {
+      findNames(stored.openBlock(), rows);
+    }
+    isDelegateScanning = isDelegateScanning && delegate.addBlock(partition, stored, rows);
+    return isDelegateScanning || isAnyNameMissing();
+  }
+
+  @Override
+  public boolean runDeferredStep() {
+    return delegate.runDeferredStep();
+  }
+
+  @Override
+  public void writePartial(OutputStream output) throws IOException {
+    output.write(isDatasetFound ? 1 : 0);
+    for (String column : check.columns()) {
+      output.write(missingColumns.containsKey(column) ? 0 : 1);
+    }
+    delegate.writePartial(output);
+  }
+
+  @Override
+  public void mergePartial(ByteBuffer partial) {
+    isDatasetFound |= partial.get() != 0;
+    for (String column : check.columns()) {
+      if (partial.get() != 0) {
+        missingColumns.remove(column);
+      }
+    }
+    delegate.mergePartial(partial);
+  }
+
+  @Override
+  public PassResult finishPass(List<Coverage> coverage) {
+    missingColumns.keySet().forEach(NameCollector::refuseRelationalField);
+    return switch (delegate.finishPass(coverage)) {
+      case PassResult.NextPass next ->
+          new PassResult.NextPass(check.withOperation(next.operation()));
+      case PassResult.Answer answer ->
+          new PassResult.Answer(
+              answer.coverage(),
+              json -> {
+                answer.writer().writeFields(json);
+                if (isAnyNameMissing()) {
+                  json.writeObjectField(
+                      "not_found",
+                      new NotFound(
+                          isDatasetFound ? null : check.dataset(),
+                          List.copyOf(missingColumns.keySet())));
+                }
+              });
+    };
+  }
+
+  /** A histogram has no field of its own name. */
+  private static RowFilter compileExistence(String column) {
+    return RowFilter.compile(
+        DatasetFilter.of(DatasetFilter.ALL_DATASETS),
+        List.of(
+            new Filter(column, FilterOperator.EXISTS, null),
+            new Filter("metric.name", FilterOperator.EQUAL, column)),
+        FilterCombination.OR);
+  }
+
+  private static void refuseRelationalField(String column) {
+    Matcher prefix = ShardOperation.NameCheck.RELATIONAL_PREFIX.matcher(column);
+    if (prefix.lookingAt()) {
+      throw new InvalidInputException(
+          "no event in the time range has the field \"%s\", and the relational prefix \"%s\" is not supported; query those spans, and filter by their trace.trace_id"
+              .formatted(column, prefix.group()));
+    }
+  }
+
+  private boolean isAnyNameMissing() {
+    return !isDatasetFound || !missingColumns.isEmpty();
+  }
+
+  private void findNames(Block block, RowSelection rows) {
+    datasetScope.selectRows(block, rows);
+    isDatasetFound |= rows.size() > 0;
+    missingColumns
+        .values()
+        .removeIf(existence -> {
+          RowSelection matching = rows.copySelection();
+          existence.retainRows(block, matching);
+          return matching.size() > 0;
+        });
+  }
+}

@@ -1,0 +1,50 @@
+package dev.baton.query.execution;
+
+import dev.baton.block.BlockHeader;
+import dev.baton.common.MemoryPool;
+import dev.baton.query.limits.QueryScheduler;
+import dev.baton.scan.RowSelection;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+
+/**
+ * Bounds the scratch memory of all scans in this process. Each thread has enough for a row group. A
+ * large batch is stored as one block, and steps on such blocks take turns in a shared allowance.
+ */
+public final class ScratchMemory {
+  private static final long ALLOWANCE_BYTES = MemoryPool.SCANS.limitBytes();
+  private static final int ALLOWANCE_MIB = (int) Math.max(1, ALLOWANCE_BYTES >> 20);
+  private static final Semaphore AVAILABLE_MIB = new Semaphore(ALLOWANCE_MIB, true);
+
+  /** A step holds few of a row group's columns at once. */
+  private static final long THREAD_BYTES = 8 << 20;
+
+  private static final int MAX_GROUP_ROW_COUNT = 1 << 15;
+  private static final int MAX_GROUP_BYTES = 16 << 20;
+  private static final long BUFFER_BYTES_PER_ROW = 64;
+
+  private ScratchMemory() {}
+
+  /** Returns how many threads the heap has scratch memory for. */
+  public static int getMaxThreadCount() {
+    return (int) Math.max(1, ALLOWANCE_BYTES / THREAD_BYTES);
+  }
+
+  /** Runs {@code step} with {@code threadRows}, or for a large block with temporary buffers. */
+  static boolean runStep(BlockHeader block, RowSelection threadRows, Predicate<RowSelection> step) {
+    if (block.rowCount() <= MAX_GROUP_ROW_COUNT && block.decodedBytes() <= MAX_GROUP_BYTES) {
+      return step.test(threadRows);
+    }
+    int requiredMib =
+        Math.clamp(
+            (BUFFER_BYTES_PER_ROW * block.rowCount() + block.decodedBytes()) >> 20,
+            1,
+            ALLOWANCE_MIB);
+    AVAILABLE_MIB.acquireUninterruptibly(requiredMib);
+    try {
+      return step.test(QueryScheduler.createSelection());
+    } finally {
+      AVAILABLE_MIB.release(requiredMib);
+    }
+  }
+}

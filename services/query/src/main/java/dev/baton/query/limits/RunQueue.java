@@ -1,0 +1,126 @@
+package dev.baton.query.limits;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which quantum runs next. Environments get equal shares of the threads, and then of the
+ * time. Within one, it is a multilevel feedback queue: a query's priority falls as it uses time,
+ * and within a level the oldest runs first, which keeps few large queries in memory at once.
+ *
+ * <p>A step cannot be preempted, and a tenant can make one last for seconds. So while a quantum
+ * overruns, an environment that has no thread gets a spare one. Not thread-safe.
+ */
+final class RunQueue<T> {
+  static final long OVERRUN_NS = 10_000_000;
+
+  /** An environment whose last quantum took longer would only block the spare threads too. */
+  private static final long MAX_SPARE_QUANTUM_NS = 100_000_000;
+
+  /** One turn of {@code work} on a thread. */
+  record Quantum<T>(int environmentId, int level, long arrivalOrder, T work) {}
+
+  private final class Share {
+    private final PriorityQueue<Quantum<T>> waiting =
+        new PriorityQueue<>(
+            Comparator.<Quantum<T>>comparingInt(Quantum::level)
+                .thenComparingLong(Quantum::arrivalOrder));
+    private int runningCount;
+    private long virtualTimeNs = currentVirtualTimeNs;
+    private long lastQuantumNs;
+
+    boolean isAheadOf(Share other) {
+      return runningCount != other.runningCount
+          ? runningCount < other.runningCount
+          : virtualTimeNs < other.virtualTimeNs;
+    }
+
+    boolean qualifiesForSpareThread() {
+      return !waiting.isEmpty() && runningCount == 0 && lastQuantumNs <= MAX_SPARE_QUANTUM_NS;
+    }
+  }
+
+  private final int threadCount;
+  private final int spareThreadCount;
+  private final Map<Integer, Share> shares = new LinkedHashMap<>();
+  private final Map<Quantum<T>, Long> startTimesNs = new HashMap<>();
+  private long currentVirtualTimeNs;
+
+  RunQueue(int threadCount, int spareThreadCount) {
+    this.threadCount = threadCount;
+    this.spareThreadCount = spareThreadCount;
+  }
+
+  void addQuantum(Quantum<T> quantum) {
+    shares.computeIfAbsent(quantum.environmentId(), _ -> new Share()).waiting.add(quantum);
+  }
+
+  /** Returns a quantum that the caller must run and then finish, or null if none may start. */
+  @Nullable Quantum<T> startQuantum(long nowNs) {
+    boolean needsSpareThread = startTimesNs.size() >= threadCount;
+    if (needsSpareThread && !hasSpareThread(nowNs)) {
+      return null;
+    }
+    Share next = null;
+    for (Share share : shares.values()) {
+      boolean isEligible =
+          needsSpareThread ? share.qualifiesForSpareThread() : !share.waiting.isEmpty();
+      if (isEligible && (next == null || share.isAheadOf(next))) {
+        next = share;
+      }
+    }
+    if (next == null) {
+      return null;
+    }
+    next.runningCount++;
+    currentVirtualTimeNs = Math.max(currentVirtualTimeNs, next.virtualTimeNs);
+    Quantum<T> quantum = next.waiting.remove();
+    startTimesNs.put(quantum, nowNs);
+    return quantum;
+  }
+
+  void finishQuantum(Quantum<T> quantum, long nowNs) {
+    Share share = requireNonNull(shares.get(quantum.environmentId()));
+    share.runningCount--;
+    share.lastQuantumNs = nowNs - requireNonNull(startTimesNs.remove(quantum));
+    share.virtualTimeNs += share.lastQuantumNs;
+    removeIfIdle(quantum.environmentId(), share);
+  }
+
+  /** Removes and returns the waiting quanta of one query. */
+  List<Quantum<T>> removeQuanta(int environmentId, long arrivalOrder) {
+    Share share = shares.get(environmentId);
+    if (share == null) {
+      return List.of();
+    }
+    List<Quantum<T>> removed =
+        share.waiting.stream().filter(quantum -> quantum.arrivalOrder() == arrivalOrder).toList();
+    removed.forEach(share.waiting::remove);
+    removeIfIdle(environmentId, share);
+    return removed;
+  }
+
+  /** Returns whether the mere passing of time can let a quantum start. */
+  boolean isAwaitingOverrun() {
+    return shares.values().stream().anyMatch(Share::qualifiesForSpareThread);
+  }
+
+  private boolean hasSpareThread(long nowNs) {
+    return startTimesNs.size() < threadCount + spareThreadCount
+        && startTimesNs.values().stream().filter(startNs -> nowNs - startNs < OVERRUN_NS).count()
+            < threadCount;
+  }
+
+  private void removeIfIdle(int environmentId, Share share) {
+    if (share.runningCount == 0 && share.waiting.isEmpty()) {
+      shares.remove(environmentId);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.baton.query;
+
+import static dev.baton.query.TestQueryCluster.ENVIRONMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.InvalidInputException;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Closing the cluster also checks that each query has released its memory and snapshots. */
+final class QueryIsolationTest {
+  private final TestQueryCluster cluster = new TestQueryCluster();
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void queryStopsWhenItsClientHasLeft() {
+    cluster.passListener = _ -> cluster.abandonment.complete(null);
+
+    // No replica ever reaches this position.
+    assertThatThrownBy(() -> cluster.runQuery("api", "{'min_positions': ['1:9:0']}"))
+        .hasMessage("the client has disconnected");
+  }
+
+  @Test
+  void listingOverItsMemoryLimitGivesAdviceThatApplies() {
+    appendEvents(200_000, row -> Map.of("field-" + row, true));
+
+    assertThatThrownBy(
+            () -> cluster.sendRequest("/1/columns/{dataset}", Map.of("dataset", "api"), ""))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("too many column names", "time_range");
+  }
+
+  @Test
+  void replyOfManyChunksArrivesWhole() {
+    String padding = "x".repeat(1000);
+    appendEvents(5000, row -> Map.of("id", padding + (10_000 + row)));
+
+    JsonNode answer =
+        cluster.runQuery(
+            "api", "{'breakdowns': ['id'], 'orders': [{'column': 'id', 'order': 'descending'}]}");
+
+    assertThat(answer.at("/results/0/data/id").asText()).isEqualTo(padding + 14_999);
+  }
+
+  /** Appends to a partition that the coordinator's node lacks. */
+  private void appendEvents(int eventCount, IntFunction<Map<String, Object>> fields) {
+    long timeNs = System.currentTimeMillis() * 1_000_000;
+    for (int firstRow = 0; firstRow < eventCount; firstRow += 1000) {
+      cluster.appendEvents(
+          1,
+          ENVIRONMENT,
+          IntStream.range(firstRow, firstRow + 1000)
+              .mapToObj(row -> new TestEvent("api", timeNs, 1, fields.apply(row)))
+              .toList());
+    }
+  }
+}
