@@ -2,7 +2,6 @@ package dev.baton.jobs.state;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.jobs.rule.Measurement;
-import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Tally;
 import java.io.IOException;
 import java.util.Arrays;
@@ -24,7 +23,7 @@ final class Buckets {
 
   private final Measurement measurement;
   private long[] startSeconds = new long[0];
-  private byte[][] aggregates = new byte[0][];
+  private AggregateParts[] aggregates = new AggregateParts[0];
 
   /** For each index up to and including {@link #end}, the counters of all buckets before it. */
   private long[] prefixSums = new long[COUNTER_COUNT];
@@ -32,6 +31,7 @@ final class Buckets {
   private int first;
   private int end;
   private long aggregateBytes;
+  private long mergedBytes;
 
   Buckets(Measurement measurement) {
     this.measurement = measurement;
@@ -48,14 +48,7 @@ final class Buckets {
       prefixSums[later * COUNTER_COUNT + 2] += tally.eventWeight();
       prefixSums[later * COUNTER_COUNT + 3] += tally.goodWeight();
     }
-    if (aggregates[index].length > 0) {
-      PartialAggregate merged = new PartialAggregate(measurement);
-      merged.mergeAggregate(aggregates[index]);
-      merged.mergeAggregate(tally.aggregate());
-      setAggregate(index, merged.toTally().aggregate());
-    } else if (tally.aggregate().length > 0) {
-      setAggregate(index, tally.aggregate());
-    }
+    setAggregate(index, aggregates[index].withPart(tally.aggregate(), measurement));
   }
 
   /**
@@ -67,7 +60,7 @@ final class Buckets {
   }
 
   /** Returns the encoded aggregates of the same buckets. */
-  List<byte[]> listAggregates(long fromSecond, long toSecond) {
+  List<AggregateParts> listAggregates(long fromSecond, long toSecond) {
     return aggregateBytes == 0
         ? List.of()
         : Arrays.asList(Arrays.copyOfRange(aggregates, findIndex(fromSecond), findIndex(toSecond)));
@@ -76,8 +69,13 @@ final class Buckets {
   /** Writes each bucket's tally after the second to which {@code toSecond} maps its start. */
   void writeTo(CodedOutputStream output, LongUnaryOperator toSecond) throws IOException {
     for (int index = first; index < end; index++) {
-      output.writeInt64NoTag(toSecond.applyAsLong(startSeconds[index]));
-      subtractPrefixes(index, index + 1, aggregates[index]).writeTo(output);
+      // Only the first part's tally has the counters.
+      int fromIndex = index;
+      for (byte[] part : aggregates[index].listParts()) {
+        output.writeInt64NoTag(toSecond.applyAsLong(startSeconds[index]));
+        subtractPrefixes(fromIndex, index + 1, part).writeTo(output);
+        fromIndex = index + 1;
+      }
     }
   }
 
@@ -87,10 +85,10 @@ final class Buckets {
    */
   OptionalLong findExcessBucket(long maxBytes) {
     OptionalLong startSecond = OptionalLong.empty();
-    long byteCount = aggregateBytes;
+    long byteCount = mergedBytes;
     for (int index = first; byteCount > maxBytes; index++) {
       startSecond = OptionalLong.of(startSeconds[index]);
-      byteCount -= aggregates[index].length;
+      byteCount -= aggregates[index].mergedBytes();
     }
     return startSecond;
   }
@@ -101,13 +99,12 @@ final class Buckets {
 
   void removeBefore(long startSecond) {
     while (first < end && startSeconds[first] < startSecond) {
-      setAggregate(first++, NO_AGGREGATE);
+      setAggregate(first++, AggregateParts.EMPTY);
     }
   }
 
   long estimateBytes() {
-    return (long) startSeconds.length * BUCKET_BYTES
-        + (aggregateBytes == 0 ? 0 : aggregateBytes + 20L * (end - first));
+    return (long) startSeconds.length * BUCKET_BYTES + aggregateBytes;
   }
 
   /** Returns the index of the first bucket that does not start before {@code second}. */
@@ -137,12 +134,13 @@ final class Buckets {
         (index + 1) * COUNTER_COUNT,
         (laterCount + 1) * COUNTER_COUNT);
     startSeconds[index] = startSecond;
-    aggregates[index] = NO_AGGREGATE;
+    aggregates[index] = AggregateParts.EMPTY;
     return index;
   }
 
-  private void setAggregate(int index, byte[] aggregate) {
-    aggregateBytes += aggregate.length - aggregates[index].length;
+  private void setAggregate(int index, AggregateParts aggregate) {
+    aggregateBytes += aggregate.estimateBytes() - aggregates[index].estimateBytes();
+    mergedBytes += aggregate.mergedBytes() - aggregates[index].mergedBytes();
     aggregates[index] = aggregate;
   }
 

@@ -91,12 +91,12 @@ final class Window {
   /** Merges the buckets that overlap the range that ends before {@code endSecond}. */
   PartialAggregate sumRange(long endSecond) {
     PartialAggregate sum = new PartialAggregate(measurement);
-    List<byte[]> aggregates;
+    List<AggregateParts> aggregates;
     synchronized (this) {
       sum.addTally(buckets.sumCounters(getRangeStart(endSecond), endSecond));
       aggregates = buckets.listAggregates(getRangeStart(endSecond), endSecond);
     }
-    aggregates.forEach(sum::mergeAggregate);
+    aggregates.forEach(aggregate -> aggregate.listParts().forEach(sum::mergeAggregate));
     return sum;
   }
 

@@ -10,6 +10,7 @@ import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.rule.Tally;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.log.Batch;
 import dev.baton.scan.Calculation;
@@ -127,6 +128,22 @@ class StateLimitsTest {
     assertThat(outbox.listDeliverable("prod").values())
         .hasSize(1)
         .containsExactlyElementsOf(outbox.listAll());
+  }
+
+  @Test
+  void smallAdditionsToLargeSketchSurviveSnapshotsUnchanged() {
+    Window window = new Window(MEDIAN, 20, 1, new byte[0]);
+    window.addTally(0, measureValues(generateAllMagnitudes(), 1).toTally(), 0);
+    for (int index = 1; index < 100; index++) {
+      Window restored = new Window(MEDIAN, 20, 1, window.toBytes());
+      double value = index % 2 == 0 ? 700 : 900;
+      Tally tally = measureValues(DoubleStream.of(value), 4 * index).toTally();
+      window.addTally(0, tally, 0);
+      restored.addTally(0, tally, 0);
+      assertThat(restored.toBytes()).isEqualTo(window.toBytes());
+      assertThat(computeMedian(restored.sumRange(1)) / value).isBetween(0.99, 1.01);
+      assertThat(restored.estimateBytes()).isLessThan(21 << 10);
+    }
   }
 
   private static List<Notification> createNotifications(String environment, int second) {
