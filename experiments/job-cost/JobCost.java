@@ -56,7 +56,7 @@ public class JobCost {
     state.applyRecord(new JobRecord.RuleChanges(createGroups(model)), START_MS);
     DeltaAccumulator accumulator =
         new DeltaAccumulator(
-            state.plans(), new RowSelection(), new ResultBudget(48 << 20), (_, _) -> {});
+            state.rules().plans(), new RowSelection(), new ResultBudget(48 << 20), (_, _) -> {});
     long workerNs = 0, stateNs = 0, maxStateNs = 0, byteCount = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {

@@ -59,6 +59,7 @@ public final class JobService {
                 cluster.metadata(),
                 cluster.awaitTable(Tables.PLACEMENTS),
                 cluster.awaitTable(RuleGroup.TABLE),
+                cluster.awaitTable(Tables.DELETIONS),
                 sender,
                 cluster.meters()));
     node.rpc().addMethod(RuleStatus.METHOD, jobNode::readStatuses);

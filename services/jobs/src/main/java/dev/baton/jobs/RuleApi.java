@@ -3,8 +3,10 @@ package dev.baton.jobs;
 import dev.baton.common.Service;
 import dev.baton.jobs.api.RuleResource;
 import dev.baton.jobs.delivery.AddressGuard;
+import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import java.net.InetAddress;
@@ -13,15 +15,17 @@ import java.net.InetAddress;
 public final class RuleApi {
   private RuleApi() {}
 
-  /** Adds the routes. They hold no resources, so closing the result has no effect. */
+  /** Adds the routes, after the metadata has loaded. */
   public static Service start(
       NodeContext node, KeyAuthenticator authenticator, JobSettings settings) {
     AddressGuard addressGuard =
         new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName);
-    new RuleResource(TriggerSpec.class, node.cluster(), authenticator, addressGuard)
+    DeletionIndex deletions =
+        new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});
+    new RuleResource(TriggerSpec.class, node.cluster(), authenticator, addressGuard, deletions)
         .addRoutes(node.http(), "/1/triggers");
-    new RuleResource(SloSpec.class, node.cluster(), authenticator, addressGuard)
+    new RuleResource(SloSpec.class, node.cluster(), authenticator, addressGuard, deletions)
         .addRoutes(node.http(), "/1/slos");
-    return () -> {};
+    return deletions;
   }
 }

@@ -6,6 +6,7 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
 import dev.baton.jobs.delivery.AddressGuard;
+import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.rule.SloSpec;
@@ -44,11 +45,12 @@ public final class RuleResource {
       Class<? extends RuleSpec> specType,
       ClusterAccess cluster,
       KeyAuthenticator authenticator,
-      AddressGuard addressGuard) {
+      AddressGuard addressGuard,
+      DeletionIndex deletions) {
     this.specType = specType;
     this.authenticator = authenticator;
     this.addressGuard = addressGuard;
-    store = new RuleStore(cluster.metadata());
+    store = new RuleStore(cluster.metadata(), deletions);
     statusClient = new RuleStatusClient(cluster);
   }
 

@@ -7,7 +7,9 @@ import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.Versioned;
+import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.metadata.MetadataStore;
@@ -29,16 +31,22 @@ final class RuleStore {
   private static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
 
   private final MetadataStore metadata;
+  private final DeletionIndex deletions;
   private final SecureRandom random = new SecureRandom();
 
-  RuleStore(MetadataStore metadata) {
+  RuleStore(MetadataStore metadata, DeletionIndex deletions) {
+    this.deletions = deletions;
     this.metadata = metadata;
   }
 
   Rule createRule(Environment environment, String dataset, RuleSpec spec) {
     long firstId = random.nextLong();
     Rule first =
-        new Rule(HexFormat.of().toHexDigits(firstId), computeNextRevision(0), dataset, spec);
+        new Rule(
+            HexFormat.of().toHexDigits(firstId),
+            computeNextRevision(environment, 0),
+            dataset,
+            spec);
     if (tryCreateGroup(environment, first)) {
       return first;
     }
@@ -133,7 +141,8 @@ final class RuleStore {
                 RuleGroup.TABLE,
                 formatKey(environment, index),
                 group -> {
-                  long revision = computeNextRevision(group.map(RuleGroup::revision).orElse(0L));
+                  long revision =
+                      computeNextRevision(environment, group.map(RuleGroup::revision).orElse(0L));
                   List<Rule> previous = group.map(RuleGroup::rules).orElse(List.of());
                   List<Rule> rules = new ArrayList<>(previous);
                   Rule replacement = update.apply(selectRule(rules, id), revision);
@@ -147,8 +156,13 @@ final class RuleStore {
     return selectRule(stored.value().rules(), id).orElse(null);
   }
 
-  private static long computeNextRevision(long previous) {
-    return RuleGroup.computeNextRevision(previous, System.currentTimeMillis());
+  /** The result exceeds the time of each deletion, even if this node's clock is behind. */
+  private long computeNextRevision(Environment environment, long previous) {
+    long lowerBound =
+        deletions.listDeletions(environment.id()).stream()
+            .mapToLong(RuleDeletion::requestTimeMs)
+            .reduce(previous, Math::max);
+    return RuleGroup.computeNextRevision(lowerBound, System.currentTimeMillis());
   }
 
   private static void checkLimits(
@@ -170,7 +184,7 @@ final class RuleStore {
                 RuleGroup.TABLE, indexes.mapToObj(index -> formatKey(environment, index)).toList()))
         .stream()
         .flatMap(Optional::stream)
-        .flatMap(group -> group.value().rules().stream())
+        .flatMap(group -> deletions.listRetainedRules(group.value()).stream())
         .toList();
   }
 

@@ -6,8 +6,8 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.JobRecord;
-import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.Notification;
+import dev.baton.jobs.state.RuleSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,15 +55,15 @@ public final class Dispatcher {
 
   /**
    * Starts the attempts that are due, and returns the record that removes the finished deliveries
-   * from the outbox. {@code state} must be fresh.
+   * from the outbox. {@code rules} must be fresh.
    */
-  public Optional<JobRecord> dispatchNotifications(JobState state) {
+  public Optional<JobRecord> dispatchNotifications(RuleSet rules) {
     long nowMs = loop.monotonicMs();
-    state.outbox().environments().forEach(this::getQueue);
+    rules.outbox().environments().forEach(this::getQueue);
     if (nowMs >= nextRefreshMs) {
       nextRefreshMs = nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS;
       // Alertmanager forgets an alert when it restarts, and resolves one that is not repeated.
-      for (Incident incident : state.listIncidents()) {
+      for (Incident incident : rules.listIncidents()) {
         Notification.createAll(incident, Notification.Status.FIRING, incident.startSecond())
             .forEach(notification -> scheduleRefresh(notification, nowMs));
       }
@@ -71,11 +71,11 @@ public final class Dispatcher {
     Deque<Turn> turns = new ArrayDeque<>();
     Map<String, String> finishedIds = new LinkedHashMap<>();
     queuesByEnvironment.forEach((environment, queue) -> {
-      queue.updateDeliveries(state.outbox(), environment, nowMs);
+      queue.updateDeliveries(rules.outbox(), environment, nowMs);
       queue
           .streamFinished()
           .forEach(delivery -> finishedIds.put(delivery.channel, delivery.notification.id()));
-      turns.add(new Turn(queue, queue.listDue(nowMs, state::isCurrent).iterator()));
+      turns.add(new Turn(queue, queue.listDue(nowMs, rules::isCurrent).iterator()));
     });
     startAttempts(turns);
     queuesByEnvironment.values().removeIf(DeliveryQueue::isEmpty);

@@ -81,7 +81,7 @@ final class Coordinator {
 
   private CompletableFuture<?> dispatchNotifications() {
     return dispatcher
-        .dispatchNotifications(follower.state())
+        .dispatchNotifications(follower.state().rules())
         .map(record -> context.appendRecord(record, follower))
         .orElse(CompletableFuture.completedFuture(null));
   }

@@ -72,7 +72,7 @@ final class DeferredPool {
         .map(range ->
             "the rules of environment \"%s\" are %d s behind on partition %d, whose log is retained for them: %s"
                 .formatted(
-                    follower.state().getEnvironmentName(range.key().environmentId()),
+                    follower.state().rules().getEnvironmentName(range.key().environmentId()),
                     getLagMs(range) / 1000,
                     range.key().partition(),
                     failures.getOrDefault(range.key(), "they cost too much for its traffic")));
@@ -94,7 +94,7 @@ final class DeferredPool {
     environmentIds.add(key.environmentId());
     DeltaAccumulator accumulator =
         new DeltaAccumulator(
-            follower.state().plans(),
+            follower.state().rules().plans(),
             new RowSelection(),
             new ResultBudget(context.limits().resultBytes()),
             (_, _) -> {});

@@ -12,6 +12,7 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Placement;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -40,6 +41,7 @@ public record JobContext(
     MetadataStore metadata,
     TableCache<Placement> placements,
     TableCache<RuleGroup> ruleGroups,
+    TableCache<Deletion> deletions,
     NotificationSender sender,
     MeterRegistry meters) {
   private static final long APPEND_TIMEOUT_MS = 5_000;

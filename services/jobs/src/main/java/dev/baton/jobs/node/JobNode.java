@@ -244,7 +244,7 @@ public final class JobNode implements Service {
       JobState state = follower.state();
       Optional<JobRecord.Eviction> eviction =
           state.isUpgraded()
-              ? state.getMemory().planEviction(context.limits().stateBytes())
+              ? state.rules().getMemory().planEviction(context.limits().stateBytes())
               : Optional.empty();
       if (eviction.isEmpty()) {
         return CompletableFuture.completedFuture(null);
@@ -259,7 +259,11 @@ public final class JobNode implements Service {
 
     CompletableFuture<?> reportFaults() {
       Stream<String> suspensions =
-          follower.state().listSuspendedEnvironments().stream()
+          follower
+              .state()
+              .rules()
+              .listSuspendedEnvironments(follower.state().getNowSecond())
+              .stream()
               .map(name ->
                   "alerts of environment \""
                       + name

@@ -6,11 +6,14 @@ import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.RepeatedStep;
 import dev.baton.common.Versioned;
+import dev.baton.jobs.rule.DeletionIndex;
+import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.RuleCosts;
 import dev.baton.jobs.state.StateMemory;
+import dev.baton.metadata.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class RuleCopier {
   private static final Logger LOG = LoggerFactory.getLogger(RuleCopier.class);
   private static final int MAX_GROUPS_PER_STEP = 500;
+
+  /** Eight full groups fit one metadata transaction. */
+  private static final int MAX_GROUPS_PER_PURGE = 8;
+
   private static final long MAX_RESERVED_BYTES_PER_RECORD = 8 << 20;
   private static final long RECONCILE_INTERVAL_MS = 3_000;
 
@@ -38,6 +45,12 @@ final class RuleCopier {
   /** The environment's name for each group that waits for memory. */
   private final Map<String, String> refusedNamesByKey = new TreeMap<>();
 
+  /** The groups whose metadata entries still have deleted rules. */
+  private final Set<String> obsoleteKeys = new LinkedHashSet<>();
+
+  private final Set<RuleDeletion> pendingDeletions = new LinkedHashSet<>();
+  private final DeletionIndex deletions;
+  private final RepeatedStep purgeStep;
   private final Cancellable subscription;
   private final RepeatedStep copyStep;
   private final RepeatedStep reconcileStep;
@@ -49,6 +62,10 @@ final class RuleCopier {
     copyStep = new RepeatedStep(loop, "log changed rules", this::copyRules);
     reconcileStep =
         new RepeatedStep(loop, "reconcile rules with the metadata", this::reconcileRules);
+    purgeStep = new RepeatedStep(loop, "remove deleted rules from the metadata", this::purgeGroups);
+    deletions =
+        new DeletionIndex(
+            context.deletions(), deletion -> loop.execute(() -> addDeletion(deletion)));
     subscription =
         context.ruleGroups().addListener(key -> loop.execute(() -> changedKeys.add(key)));
   }
@@ -56,6 +73,7 @@ final class RuleCopier {
   void runDueSteps() {
     reconcileStep.runIfDue(RECONCILE_INTERVAL_MS);
     copyStep.runIfDue(0);
+    purgeStep.runIfDue(0);
   }
 
   Stream<String> describeFaults() {
@@ -69,11 +87,52 @@ final class RuleCopier {
 
   void close() {
     subscription.cancel();
+    deletions.close();
+  }
+
+  private void addDeletion(RuleDeletion deletion) {
+    pendingDeletions.add(deletion);
+    for (int index = 0; index < RuleGroup.GROUP_COUNT; index++) {
+      context
+          .ruleGroups()
+          .getValue(RuleGroup.formatKey(deletion.environmentId(), index))
+          .ifPresent(group -> changedKeys.add(group.key()));
+    }
+  }
+
+  private CompletableFuture<?> purgeGroups() {
+    List<String> keys = obsoleteKeys.stream().limit(MAX_GROUPS_PER_PURGE).toList();
+    List<Change> changes =
+        keys.stream()
+            .flatMap(key -> context.ruleGroups().getEntry(key).stream())
+            .map(this::planPurge)
+            .toList();
+    CompletableFuture<?> committed =
+        changes.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : context.metadata().commit(changes);
+    return committed.thenRunAsync(() -> keys.forEach(obsoleteKeys::remove), context.loop());
+  }
+
+  private Change planPurge(Versioned<RuleGroup> entry) {
+    RuleGroup group = entry.value();
+    long revision = RuleGroup.computeNextRevision(group.revision(), context.loop().wallClockMs());
+    return deletions.isEnvironmentDeleted(group.environmentId())
+        ? RuleGroup.TABLE.delete(group.key(), entry.version())
+        : RuleGroup.TABLE.put(
+            group.key(),
+            group.withRules(revision, deletions.listRetainedRules(group)),
+            entry.version());
   }
 
   private CompletableFuture<?> copyRules() {
     if (!follower.state().isUpgraded() && context.features().isEnabled(Feature.DISTRIBUTED_RULES)) {
       return context.appendRecord(new JobRecord.Upgrade(JobState.VERSION), follower);
+    }
+    // Deletions precede the groups that lack their rules, which would resolve the rules' alerts.
+    pendingDeletions.removeIf(deletion -> !follower.state().rules().isAffectedBy(deletion));
+    if (!pendingDeletions.isEmpty() && follower.state().isUpgraded()) {
+      return context.appendRecord(new JobRecord.Deletions(List.copyOf(pendingDeletions)), follower);
     }
     List<RuleGroup> groups = changedKeys.isEmpty() ? List.of() : selectGroups();
     return groups.isEmpty()
@@ -86,7 +145,7 @@ final class RuleCopier {
    * what stays free, so a small one is admitted after large ones are refused.
    */
   private List<RuleGroup> selectGroups() {
-    StateMemory memory = follower.state().getMemory();
+    StateMemory memory = follower.state().rules().getMemory();
     long freeBytes = context.limits().stateBytes() / 2 - memory.sumReservedBytes();
     long recordBytes = 0;
     Map<Integer, Long> bytesByEnvironmentId = new HashMap<>();
@@ -98,7 +157,14 @@ final class RuleCopier {
       String key = keys.next();
       refusedNamesByKey.remove(key);
       RuleGroup group = context.ruleGroups().getValue(key).orElse(null);
-      if (group == null || follower.state().hasRevision(group)) {
+      if (group != null
+          && (deletions.isEnvironmentDeleted(group.environmentId())
+              || deletions.listRetainedRules(group).size() < group.rules().size())) {
+        obsoleteKeys.add(key);
+      }
+      if (group == null
+          || obsoleteKeys.contains(key)
+          || follower.state().rules().hasRevision(group)) {
         keys.remove();
         continue;
       }
@@ -124,13 +190,22 @@ final class RuleCopier {
   /** Retries the refused groups, and checks those that are newer in the state than in the cache. */
   private CompletableFuture<?> reconcileRules() {
     changedKeys.addAll(refusedNamesByKey.keySet());
+    // A former coordinator may have logged a deleted rule again.
+    follower
+        .state()
+        .rules()
+        .streamGroups()
+        .forEach(
+            logged -> pendingDeletions.addAll(deletions.listDeletions(logged.environmentId())));
     return Futures.collectAll(
         follower
             .state()
+            .rules()
             .streamGroups()
             .filter(logged ->
                 context.ruleGroups().getValue(logged.key()).map(RuleGroup::revision).orElse(0L)
                     < logged.revision())
+            .filter(logged -> !deletions.isEnvironmentDeleted(logged.environmentId()))
             .limit(MAX_GROUPS_PER_STEP)
             .map(this::supersedeLostRevision)
             .toList());

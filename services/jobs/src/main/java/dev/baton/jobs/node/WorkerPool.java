@@ -132,7 +132,8 @@ final class WorkerPool {
         partition,
         thread.loop(),
         context.log(),
-        new BatchCounter(follower.state().plans(), thread, budget, context.limits().maxBatchCost()),
+        new BatchCounter(
+            follower.state().rules().plans(), thread, budget, context.limits().maxBatchCost()),
         new SplittableRandom(context.random().nextLong()));
   }
 

@@ -3,6 +3,7 @@ package dev.baton.jobs.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -137,6 +138,29 @@ final class EnvironmentState {
     dueSecond = 0;
   }
 
+  boolean isAffectedBy(RuleDeletion deletion) {
+    return deletion.dataset() == null
+        || rules.values().stream().anyMatch(rule -> deletion.coversRule(rule.rule()))
+        || outbox.listNotifications(name).stream()
+            .anyMatch(notification -> isDeleted(notification, deletion));
+  }
+
+  /** {@code ownsName} is false if a later environment has the name, and so shares the outbox. */
+  void applyDeletion(RuleDeletion deletion, boolean ownsName) {
+    for (Notification notification : outbox.listNotifications(name)) {
+      if (isDeleted(notification, deletion)
+          && (ownsName || rules.containsKey(notification.incident().source().ruleId()))) {
+        outbox.removeNotification(notification.channel(), notification.id());
+      }
+    }
+    groups.replaceAll((_, group) -> {
+      group.rules().stream().filter(deletion::coversRule).forEach(rule -> removeRule(rule.id()));
+      return group.withRules(
+          group.revision(),
+          group.rules().stream().filter(rule -> !deletion.coversRule(rule)).toList());
+    });
+  }
+
   /** Gives each disabled trigger the same empty window on every node, where version 1 had none. */
   void upgradeRules(long nowSecond) {
     for (RuleGroup group : groups.values()) {
@@ -174,6 +198,16 @@ final class EnvironmentState {
       }
     }
     return evaluators;
+  }
+
+  private boolean isDeleted(Notification notification, RuleDeletion deletion) {
+    Incident incident = notification.incident();
+    RuleState rule = rules.get(incident.source().ruleId());
+    return rule != null
+        ? deletion.coversRule(rule.rule())
+        : deletion.dataset() == null
+            || (deletion.coversDataset(incident.source().dataset())
+                && incident.startSecond() <= deletion.requestTimeMs() / 1000);
   }
 
   private void putRule(RuleGroup group, Rule rule, RuleState.Snapshot snapshot, long nowSecond) {

@@ -2,6 +2,7 @@ package dev.baton.jobs.state;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ import java.util.Map;
   @JsonSubTypes.Type(value = JobRecord.Upgrade.class, name = "upgrade"),
   @JsonSubTypes.Type(value = JobRecord.Evaluations.class, name = "evaluations"),
   @JsonSubTypes.Type(value = JobRecord.DeferredCommit.class, name = "deferred_commit"),
-  @JsonSubTypes.Type(value = JobRecord.Eviction.class, name = "eviction")
+  @JsonSubTypes.Type(value = JobRecord.Eviction.class, name = "eviction"),
+  @JsonSubTypes.Type(value = JobRecord.Deletions.class, name = "deletions")
 })
 public sealed interface JobRecord {
   /**
@@ -73,4 +75,7 @@ public sealed interface JobRecord {
    */
   record Eviction(List<Long> measurementNumbers, Map<String, Long> maxOutboxBytes)
       implements JobRecord {}
+
+  /** Removes rules with their state and undelivered notifications, and notifies nobody. */
+  record Deletions(List<RuleDeletion> deletions) implements JobRecord {}
 }

@@ -60,6 +60,13 @@ public final class Outbox {
     }
   }
 
+  List<Notification> listNotifications(String environment) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    return backlog == null
+        ? List.of()
+        : backlog.entriesByNumber.values().stream().map(Entry::notification).toList();
+  }
+
   long getByteCount(String environment) {
     Backlog backlog = backlogsByEnvironment.get(environment);
     return backlog == null ? 0 : backlog.byteCount;
@@ -101,10 +108,7 @@ public final class Outbox {
 
   /** Keeps each environment's order, so that a restored outbox drops the same notifications. */
   List<Notification> listAll() {
-    return backlogsByEnvironment.values().stream()
-        .flatMap(backlog -> backlog.entriesByNumber.values().stream())
-        .map(Entry::notification)
-        .toList();
+    return environments().stream().map(this::listNotifications).flatMap(List::stream).toList();
   }
 
   private void removeEntry(Entry entry) {

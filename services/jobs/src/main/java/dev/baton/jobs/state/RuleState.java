@@ -37,7 +37,6 @@ final class RuleState {
     }
   }
 
-  private final int environmentId;
   private final String environmentName;
   private final Rule rule;
   private final Measurement measurement;
@@ -50,7 +49,7 @@ final class RuleState {
 
   RuleState(RuleGroup group, Rule rule, Outbox outbox, Snapshot snapshot, long nowSecond) {
     this.rule = rule;
-    environmentId = group.environmentId();
+
     environmentName = group.environmentName();
     measurement = rule.spec().toMeasurement(rule.dataset());
     measurementNumber = snapshot.measurementNumber();
@@ -71,10 +70,6 @@ final class RuleState {
                   ? snapshot.alerts().get(alerts.size())
                   : AlertState.Snapshot.createEmpty(nowSecond)));
     }
-  }
-
-  int environmentId() {
-    return environmentId;
   }
 
   Rule rule() {

@@ -136,6 +136,7 @@ final class SimulatedJobCluster {
                 client,
                 client.watchTable(Tables.PLACEMENTS).join(),
                 client.watchTable(RuleGroup.TABLE).join(),
+                client.watchTable(Tables.DELETIONS).join(),
                 sender,
                 meters.get(name))));
   }

@@ -1,0 +1,203 @@
+package dev.baton.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.jobs.rule.Measurement;
+import dev.baton.jobs.rule.MeasurementPlan;
+import dev.baton.jobs.rule.RuleDeletion;
+import dev.baton.jobs.rule.RuleGroup;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The rules of all environments, with their counts, alerts and notifications. Part of the {@link
+ * JobState}.
+ */
+public final class RuleSet {
+  /** Exceeds the delay after which a resolution is repeated. */
+  private static final int RECENT_DELETION_SECONDS = 600;
+
+  private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
+  private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
+  private final Map<Long, RuleState> rulesByNumber = new HashMap<>();
+  private final Outbox outbox = new Outbox();
+  private final Map<Integer, MeasurementPlan> plans = new ConcurrentHashMap<>();
+
+  /**
+   * By environment name. It only cancels repeats that are in this process, so snapshots omit it.
+   */
+  private final Map<String, Long> recentDeletionSeconds = new HashMap<>();
+
+  private long version;
+
+  RuleSet(JobState.Snapshot snapshot) {
+    version = snapshot.horizon().ruleSetVersion();
+    outbox.addNotifications(snapshot.outbox());
+    for (EnvironmentState.Snapshot environment : snapshot.environments()) {
+      getOrCreateEnvironment(environment.groups().getFirst())
+          .restoreSnapshot(environment, snapshot.horizon().timeMs() / 1000);
+    }
+    environments.keySet().forEach(this::updatePlan);
+  }
+
+  /** Returns a live view, which any thread may read, of the plans by environment ID. */
+  public Map<Integer, MeasurementPlan> plans() {
+    return Collections.unmodifiableMap(plans);
+  }
+
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  public StateMemory getMemory() {
+    return new StateMemory(environments, outbox);
+  }
+
+  public String getEnvironmentName(int environmentId) {
+    EnvironmentState environment = environments.get(environmentId);
+    return environment == null ? Integer.toString(environmentId) : environment.name();
+  }
+
+  public Stream<RuleGroup> streamGroups() {
+    return environments.values().stream().flatMap(environment -> environment.groups().stream());
+  }
+
+  /** Returns whether the state has {@code group} or a later revision of it. */
+  public boolean hasRevision(RuleGroup group) {
+    EnvironmentState environment = environments.get(group.environmentId());
+    return environment != null && environment.getRevision(group.index()) >= group.revision();
+  }
+
+  public boolean isAffectedBy(RuleDeletion deletion) {
+    EnvironmentState environment = environments.get(deletion.environmentId());
+    return environment != null && environment.isAffectedBy(deletion);
+  }
+
+  /** Returns the names of the environments that have a suspended rule. */
+  public List<String> listSuspendedEnvironments(long nowSecond) {
+    return environments.values().stream()
+        .filter(environment ->
+            environment.rules().stream().anyMatch(rule -> rule.isSuspended(nowSecond)))
+        .map(EnvironmentState::name)
+        .toList();
+  }
+
+  public List<Incident> listIncidents() {
+    return environments.values().stream()
+        .flatMap(environment -> environment.rules().stream())
+        .flatMap(RuleState::streamIncidents)
+        .toList();
+  }
+
+  /** Returns whether {@code notification} may be repeated: it still describes its alert. */
+  public boolean isCurrent(Notification notification) {
+    Incident.Source source = notification.incident().source();
+    Optional<Incident> open =
+        Optional.ofNullable(environmentsByName.get(source.environment()))
+            .map(environment -> environment.findRule(source.ruleId()))
+            .flatMap(rule -> rule.findIncident(source))
+            .filter(incident -> incident.recipients().contains(notification.recipient()));
+    return notification.status() == Notification.Status.RESOLVED
+        ? open.isEmpty()
+            && notification.second() > recentDeletionSeconds.getOrDefault(source.environment(), 0L)
+        : open.filter(incident -> incident.startSecond() == notification.incident().startSecond())
+            .isPresent();
+  }
+
+  /** Returns the number of the latest measurement. */
+  long version() {
+    return version;
+  }
+
+  Map<Integer, EnvironmentState> environments() {
+    return environments;
+  }
+
+  /** Adds the results for events that follow a prefix which covers {@code horizon}. */
+  void addDeltas(byte[] deltas, Watermark horizon, long nowSecond) {
+    // Whatever the writer's clock says, an event belongs neither to
+    // an evaluated window nor to the future.
+    long minSecond = horizon.timeMs() / 1000;
+    Deltas.decodeDeltas(
+        deltas,
+        rulesByNumber,
+        (rule, delta) ->
+            rule.addTally(
+                Math.clamp(delta.second(), minSecond, nowSecond), delta.tally(), nowSecond));
+  }
+
+  void applyChanges(List<RuleGroup> groups, boolean isUpgraded, long nowSecond) {
+    Set<Integer> changedEnvironmentIds = new HashSet<>();
+    for (RuleGroup group : groups) {
+      if (!hasRevision(group)) {
+        getOrCreateEnvironment(group).replaceGroup(group, () -> ++version, isUpgraded, nowSecond);
+        changedEnvironmentIds.add(group.environmentId());
+      }
+    }
+    changedEnvironmentIds.forEach(this::updatePlan);
+  }
+
+  void applyEvaluation(Evaluation evaluation) {
+    RuleState rule = rulesByNumber.get(evaluation.measurementNumber());
+    if (rule != null && rule.rule().revision() == evaluation.revision()) {
+      rule.applyEvaluation(evaluation);
+    }
+  }
+
+  void applyEviction(JobRecord.Eviction eviction, long nowSecond) {
+    eviction.maxOutboxBytes().forEach(outbox::trimBacklog);
+    for (long number : eviction.measurementNumbers()) {
+      RuleState rule = rulesByNumber.get(number);
+      if (rule != null) {
+        rule.alerts().forEach(alert -> alert.suspendEvaluation(nowSecond));
+      }
+    }
+  }
+
+  void applyDeletions(List<RuleDeletion> deletions, long nowSecond) {
+    recentDeletionSeconds.values().removeIf(second -> second < nowSecond - RECENT_DELETION_SECONDS);
+    for (RuleDeletion deletion : deletions) {
+      EnvironmentState environment = environments.get(deletion.environmentId());
+      if (environment == null) {
+        continue;
+      }
+      environment.applyDeletion(
+          deletion, environment.equals(environmentsByName.get(environment.name())));
+      recentDeletionSeconds.put(environment.name(), nowSecond);
+      updatePlan(deletion.environmentId());
+      if (deletion.dataset() == null) {
+        environments.remove(deletion.environmentId());
+        environmentsByName.remove(environment.name(), environment);
+      }
+    }
+  }
+
+  private void updatePlan(int environmentId) {
+    SortedMap<Long, Measurement> measurements = new TreeMap<>();
+    requireNonNull(environments.get(environmentId))
+        .rules()
+        .forEach(rule -> measurements.put(rule.measurementNumber(), rule.measurement()));
+    plans.compute(
+        environmentId, (_, _) -> measurements.isEmpty() ? null : new MeasurementPlan(measurements));
+  }
+
+  private EnvironmentState getOrCreateEnvironment(RuleGroup group) {
+    return environments.computeIfAbsent(
+        group.environmentId(),
+        _ -> {
+          EnvironmentState environment = new EnvironmentState(group, outbox, rulesByNumber);
+          environmentsByName.put(environment.name(), environment);
+          return environment;
+        });
+  }
+}

@@ -1,0 +1,118 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.formatCountTrigger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.FeatureGate;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
+import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.jobs.state.JobCodec;
+import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the deletion of an environment or a dataset does to its rules. */
+class RuleDeletionTest {
+  private static final String TRIGGER =
+      formatCountTrigger("<", 1, 1).replace("webhook", "alertmanager");
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
+
+  /** Leaves repeats and undelivered notifications, of present and of deleted rules. */
+  @BeforeEach
+  void fireAlerts() {
+    cluster.putRule("delivered", TriggerSpec.class, TRIGGER);
+    cluster.putRule("resolved", TriggerSpec.class, TRIGGER);
+    simulation.advanceTime(10_000);
+    cluster.deleteRule("resolved");
+    simulation.advanceTime(5_000);
+    cluster.recipientReply =
+        _ -> CompletableFuture.failedFuture(new UnavailableException("status 503"));
+    cluster.putRule("undelivered", TriggerSpec.class, TRIGGER);
+    cluster.putRule("removed", TriggerSpec.class, TRIGGER);
+    cluster.putRule(8, "neighbor", TriggerSpec.class, TRIGGER);
+    simulation.advanceTime(10_000);
+    cluster.deleteRule("removed");
+    simulation.advanceTime(5_000);
+  }
+
+  @Test
+  void deletedEnvironmentSendsNothingAndLeavesNoState() {
+    RuleGroup group = readGroups().get("7-0").value();
+    deleteData(null, cluster.logServer.wallClockMs());
+    assertThat(listNotifiedRuleIds()).containsExactly("neighbor");
+    assertThat(readGroups()).containsOnlyKeys("8-0");
+
+    byte[] stale =
+        JobCodec.encodePayloads(
+                new JobRecord.RuleChanges(List.of(group)),
+                FeatureGate.ALL_ENABLED,
+                simulation.random())
+            .getFirst();
+    cluster
+        .log
+        .appendBatch(
+            SimulatedJobCluster.SYSTEM_PARTITION, new Batch(new BatchId(1, 1), 0, 1, stale), 0)
+        .join();
+    simulation.advanceTime(40_000);
+    JobRecord.Snapshot last =
+        cluster.log.listBatches(SimulatedJobCluster.SYSTEM_PARTITION).stream()
+            .map(logged -> JobCodec.decodeRecord(logged.batch().payload(), logged.position()))
+            .filter(JobRecord.Snapshot.class::isInstance)
+            .map(JobRecord.Snapshot.class::cast)
+            .toList()
+            .getLast();
+    JobState.Snapshot snapshot = JobCodec.decodeSnapshot(last.state());
+    assertThat(new JobState(snapshot).rules().streamGroups().map(RuleGroup::key))
+        .containsExactly("8-0");
+    assertThat(snapshot.outbox()).hasSize(1);
+  }
+
+  @Test
+  void deletedDatasetLosesOnlyItsEarlierRules() {
+    deleteData("other", Long.MAX_VALUE);
+    assertThat(cluster.readStatus("job-1", "delivered")).isPresent();
+    long revision = readGroups().get("7-0").value().revision();
+    cluster.putRule("later", TriggerSpec.class, TRIGGER);
+    deleteData("api", revision);
+    assertThat(listNotifiedRuleIds())
+        .contains("neighbor", "later")
+        .doesNotContain("delivered", "resolved", "undelivered");
+    assertThat(readGroups().get("7-0").value().rules())
+        .extracting(Rule::id)
+        .containsExactly("later");
+    assertThat(cluster.readStatus("job-1", "delivered")).isEmpty();
+  }
+
+  private void deleteData(String dataset, long requestTimeMs) {
+    Deletion deletion = new Deletion(7, "environment-7", dataset, Map.of(), requestTimeMs, null);
+    cluster.metadata.store().updateEntry(Tables.DELETIONS, deletion.key(), _ -> deletion);
+    simulation.advanceTime(3_000);
+  }
+
+  private List<String> listNotifiedRuleIds() {
+    cluster.received.clear();
+    simulation.advanceTime(130_000);
+    return cluster.received.stream()
+        .map(sent -> sent.incident().source().ruleId())
+        .distinct()
+        .toList();
+  }
+
+  private Map<String, Versioned<RuleGroup>> readGroups() {
+    return cluster.metadata.store().readTable(RuleGroup.TABLE).join();
+  }
+}
