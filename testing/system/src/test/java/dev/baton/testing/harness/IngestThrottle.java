@@ -54,9 +54,12 @@ public final class IngestThrottle implements ClassFileTransformer, CodeTransform
     instrumentation.addTransformer(new IngestThrottle());
   }
 
-  /** Runs at the start of {@link BlockBuilder#build}. */
-  public static void waitForCapacity(BlockBuilder builder) {
-    for (int count = builder.rowCount(); count > 0; count -= EVENTS_PER_TIME_SLICE) {
+  /**
+   * Runs at the start of {@link BlockBuilder#build}. A parameter of that type would load it before
+   * the agent starts.
+   */
+  public static void waitForCapacity(int eventCount) {
+    for (int count = eventCount; count > 0; count -= EVENTS_PER_TIME_SLICE) {
       long costNs = Math.min(count, EVENTS_PER_TIME_SLICE) * costPerEventNs;
       long nowNs = System.nanoTime();
       long endNs = BUSY_UNTIL_NS.updateAndGet(ns -> Math.max(ns, nowNs - MAX_CREDIT_NS) + costNs);
@@ -82,10 +85,14 @@ public final class IngestThrottle implements ClassFileTransformer, CodeTransform
   @Override
   public void atStart(CodeBuilder code) {
     code.aload(0)
+        .invokevirtual(
+            ClassDesc.ofInternalName(BUILDER_NAME),
+            "rowCount",
+            MethodTypeDesc.of(ConstantDescs.CD_int))
         .invokestatic(
             ClassDesc.of(IngestThrottle.class.getName()),
             "waitForCapacity",
-            MethodTypeDesc.of(ConstantDescs.CD_void, ClassDesc.ofInternalName(BUILDER_NAME)));
+            MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int));
   }
 
   @Override
