@@ -11,6 +11,8 @@
   <logger name="org.apache.zookeeper.ClientCnxnSocketNetty" level="${BATON_LIBRARY_LOG_LEVEL:-OFF}"/>
   <logger name="kafka" level="${BATON_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <logger name="org.apache.kafka" level="${BATON_LIBRARY_LOG_LEVEL:-ERROR}"/>
+  <!-- It reports each index that a start deletes in order to have it rebuilt. -->
+  <logger name="org.apache.kafka.storage.internals.log.LogLoader" level="${BATON_LIBRARY_LOG_LEVEL:-OFF}"/>
   <logger name="state.change.logger" level="${BATON_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${BATON_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="stderr"/>

@@ -126,6 +126,10 @@ final class KafkaHealth {
     overridden
         .entrySet()
         .removeIf(setting -> setting.getValue().equals(getValue(actual, setting.getKey())));
+    // A reassignment needs this stricter value, because it puts two replicas in one rack.
+    if (getValue(actual, "min.insync.replicas").equals("3")) {
+      overridden.remove("min.insync.replicas");
+    }
     addCheck(
         "durability",
         overridden.isEmpty() ? Outcome.PASSED : Outcome.FAILED,

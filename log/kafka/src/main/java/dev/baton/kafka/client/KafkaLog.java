@@ -3,6 +3,7 @@ package dev.baton.kafka.client;
 import dev.baton.kafka.fence.ChainHeader;
 import dev.baton.kafka.fence.SharedLog;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -10,11 +11,13 @@ import org.apache.kafka.common.TopicPartition;
 final class KafkaLog implements SharedLog {
   private final TopicPartition partition;
   private final KafkaClients clients;
+  private final Consumer<TopicPartition> onReadFailure;
   private CompletableFuture<?> lastSend = CompletableFuture.allOf();
   private CompletableFuture<Long> lastOffset = CompletableFuture.completedFuture(0L);
   private int producerIndex;
 
-  KafkaLog(TopicPartition partition, KafkaClients clients) {
+  KafkaLog(TopicPartition partition, KafkaClients clients, Consumer<TopicPartition> onReadFailure) {
+    this.onReadFailure = onReadFailure;
     this.partition = partition;
     this.clients = clients;
   }
@@ -36,7 +39,14 @@ final class KafkaLog implements SharedLog {
 
   @Override
   public CompletableFuture<Page> read(long fromOffset, long endOffset) {
-    return clients.fetcher().readRange(partition, fromOffset, endOffset);
+    return clients
+        .fetcher()
+        .readRange(partition, fromOffset, endOffset)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            onReadFailure.accept(partition);
+          }
+        });
   }
 
   /**
@@ -44,7 +54,7 @@ final class KafkaLog implements SharedLog {
    * for that, so this reads an offset that the leader refuses as out of range.
    */
   void connectConsumer() {
-    read(Long.MAX_VALUE - 1, Long.MAX_VALUE);
+    clients.fetcher().readRange(partition, Long.MAX_VALUE - 1, Long.MAX_VALUE);
   }
 
   private CompletableFuture<Long> sendRecord(int index, ChainHeader header, byte[] payload) {

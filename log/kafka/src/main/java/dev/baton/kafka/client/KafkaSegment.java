@@ -1,5 +1,7 @@
 package dev.baton.kafka.client;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.kafka.fence.ChainAppender;
@@ -16,6 +18,7 @@ import dev.baton.log.segment.SegmentRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -30,22 +33,30 @@ final class KafkaSegment implements SegmentReader {
   private final KafkaClients clients;
   private final LogTopic topic;
   private final SegmentTable table;
+  private final FeatureGate features;
   private final KafkaLog log;
   private final ChainReader chain;
 
   /** Where the segment starts, or -1 until the extent has been read. */
   private volatile long openOffset = -1;
 
-  KafkaSegment(SegmentId id, KafkaClients clients, LogTopic topic, SegmentTable table) {
+  KafkaSegment(
+      SegmentId id,
+      KafkaClients clients,
+      LogTopic topic,
+      SegmentTable table,
+      FeatureGate features,
+      Consumer<TopicPartition> onReadFailure) {
+    this.features = features;
     this.id = id;
     this.clients = clients;
     this.topic = topic;
     this.table = table;
-    log = new KafkaLog(topic.getPartition(id), clients);
+    log = new KafkaLog(topic.getPartition(id), clients, onReadFailure);
     chain = new ChainReader(log, id);
   }
 
-  CompletableFuture<SegmentAppender> create() {
+  CompletableFuture<SegmentAppender> createSegment() {
     return diagnoseFailure(
         "create",
         0,
@@ -57,10 +68,10 @@ final class KafkaSegment implements SegmentReader {
                     .updatePartition(
                         id.partition(),
                         segments -> segments.withSegment(id, appender.getOpenOffset()))
-                    .thenApply(_ -> new Appender(appender))));
+                    .thenApply(_ -> new KafkaAppender(this, appender))));
   }
 
-  CompletableFuture<Long> fence() {
+  CompletableFuture<Long> fenceSegment() {
     return findEnd(
         "fence",
         0,
@@ -71,7 +82,7 @@ final class KafkaSegment implements SegmentReader {
         });
   }
 
-  CompletableFuture<Void> trim(long offset) {
+  CompletableFuture<Void> trimSegment(long offset) {
     return diagnoseFailure(
         "trim",
         0,
@@ -80,7 +91,7 @@ final class KafkaSegment implements SegmentReader {
             .thenCompose(this::deleteRecords));
   }
 
-  CompletableFuture<Void> delete() {
+  CompletableFuture<Void> deleteSegment() {
     return diagnoseFailure(
         "delete",
         0,
@@ -116,15 +127,14 @@ final class KafkaSegment implements SegmentReader {
     return start
         .thenCompose(offset -> chain.readRecords(offset, endOffset, maxBytes))
         .exceptionallyCompose(failure ->
-            readExtent()
-                .thenCompose(extent -> {
-                  if (Math.max(fromOffset, extent.openOffset()) < extent.firstOffset()) {
-                    throw new LogMismatchException(
-                        "offset " + fromOffset + " of segment " + id + " was trimmed");
-                  }
-                  return diagnoseFailure(
-                      "read", endOffset, CompletableFuture.failedFuture(failure));
-                }));
+            // The log's start is read first, because a trim moves the extent's start before it.
+            readLogOffset(OffsetSpec.earliest())
+                .exceptionally(_ -> 0L)
+                .thenCompose(logStart ->
+                    readExtent()
+                        .thenAccept(extent -> requireRetained(extent, fromOffset, logStart)))
+                .thenCompose(_ ->
+                    diagnoseFailure("read", endOffset, CompletableFuture.failedFuture(failure))));
   }
 
   @Override
@@ -135,7 +145,7 @@ final class KafkaSegment implements SegmentReader {
         extent -> {
           long confirmedOffset = Math.max(extent.firstOffset(), knownEnd - 1);
           // A deposed leader may report a log end that is too low, which proves nothing.
-          return readLogEnd()
+          return readLogOffset(OffsetSpec.latest())
               .thenCompose(logEnd ->
                   logEnd <= Math.max(knownEnd, confirmedOffset)
                       ? CompletableFuture.completedFuture(knownEnd)
@@ -146,6 +156,18 @@ final class KafkaSegment implements SegmentReader {
   @Override
   public void close() {}
 
+  private void requireRetained(Extent extent, long fromOffset, long logStart) {
+    long offset = Math.max(fromOffset, extent.openOffset());
+    if (offset < extent.firstOffset()) {
+      throw new LogMismatchException("offset " + fromOffset + " of segment " + id + " was trimmed");
+    }
+    if (offset < logStart) {
+      throw new LogMismatchException(
+          "offsets %d to %d of %s are missing: Kafka deleted them, although segment %s needs them"
+              .formatted(offset, logStart - 1, topic.getPartition(id), id));
+    }
+  }
+
   private CompletableFuture<Long> findEnd(
       String operation, long knownEnd, Function<Extent, CompletableFuture<Long>> ifOpen) {
     return readExtent()
@@ -155,7 +177,14 @@ final class KafkaSegment implements SegmentReader {
                 : diagnoseFailure(operation, knownEnd, ifOpen.apply(extent)));
   }
 
-  private CompletableFuture<Long> recordEnd(long end) {
+  /** Stores a lower bound for the segment's final end. */
+  CompletableFuture<?> recordConfirmedEnd(long end) {
+    return features.isEnabled(Feature.KAFKA_CHECKPOINTS)
+        ? table.updatePartition(id.partition(), segments -> segments.withConfirmedEnd(id, end))
+        : CompletableFuture.allOf();
+  }
+
+  CompletableFuture<Long> recordEnd(long end) {
     return table
         .updatePartition(id.partition(), segments -> segments.withEnd(id, end))
         .thenApply(_ -> end);
@@ -173,13 +202,10 @@ final class KafkaSegment implements SegmentReader {
                 .all());
   }
 
-  private CompletableFuture<Long> readLogEnd() {
+  private CompletableFuture<Long> readLogOffset(OffsetSpec position) {
     TopicPartition partition = topic.getPartition(id);
     return KafkaCalls.toFuture(
-            clients
-                .admin()
-                .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .partitionResult(partition))
+            clients.admin().listOffsets(Map.of(partition, position)).partitionResult(partition))
         .thenApply(info -> info.offset());
   }
 
@@ -208,7 +234,8 @@ final class KafkaSegment implements SegmentReader {
 
   /** Blocks. Only an append proves the log's end, so a claim on no segment confirms a suspicion. */
   private void verifyLogEnd(long confirmedEnd) {
-    if (confirmedEnd > 0 && Futures.awaitResult(readLogEnd()) < confirmedEnd) {
+    if (confirmedEnd > 0
+        && Futures.awaitResult(readLogOffset(OffsetSpec.latest())) < confirmedEnd) {
       long logEnd =
           Futures.awaitResult(
               log.append(ChainHeader.ofClaim(new SegmentId(id.partition(), 0, 0)), new byte[0]));
@@ -217,29 +244,6 @@ final class KafkaSegment implements SegmentReader {
             "%s was shortened: it ends at offset %d, but segment %s was confirmed up to offset %d; a broker that lacked records became its leader"
                 .formatted(topic.getPartition(id), logEnd, id, confirmedEnd));
       }
-    }
-  }
-
-  private final class Appender implements SegmentAppender {
-    private final ChainAppender appender;
-
-    Appender(ChainAppender appender) {
-      this.appender = appender;
-    }
-
-    @Override
-    public CompletableFuture<Long> appendRecord(byte[] record) {
-
-      return appender.appendRecord(record);
-    }
-
-    @Override
-    public CompletableFuture<Void> closeSegment() {
-      return appender
-          .closeChain()
-          .thenCompose(KafkaSegment.this::recordEnd)
-          .exceptionallyCompose(_ -> fence())
-          .thenAccept(_ -> {});
     }
   }
 }

@@ -1,8 +1,10 @@
 package dev.baton.kafka.client;
 
 import dev.baton.common.Cancellable;
+import dev.baton.common.FeatureGate;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.segment.Availability;
+import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
@@ -13,13 +15,21 @@ import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
 
 /** A Kafka log cluster. */
 public final class KafkaStore implements SegmentStore {
+  private static final long VERIFICATION_TIMEOUT_MS = 1_000;
+
+  private final RpcClient rpc;
+  private final FeatureGate features;
+  private final TableCache<NodeInfo> nodes;
+  private final Predicate<NodeInfo> isBroker;
   private final LogTopic topic;
   private final SegmentTable table;
   private final BrokerProbe brokerProbe = new BrokerProbe();
@@ -34,8 +44,10 @@ public final class KafkaStore implements SegmentStore {
   public KafkaStore(LogCluster logCluster, ClusterAccess cluster) {
     topic = new LogTopic(logCluster.name(), cluster.metadata(), cluster.awaitSettings());
     table = new SegmentTable(cluster.metadata(), logCluster.name());
-    TableCache<NodeInfo> nodes = cluster.awaitTable(Tables.NODES);
-    Predicate<NodeInfo> isBroker = node -> logCluster.name().equals(node.logCluster());
+    rpc = cluster.rpc();
+    features = cluster.watchFeatures();
+    nodes = cluster.awaitTable(Tables.NODES);
+    isBroker = node -> logCluster.name().equals(node.logCluster());
     ClientSettings peerSettings =
         new ClientSettings(
             logCluster.address(), PeerSecurity.createClientProperties(cluster.credentials()));
@@ -57,12 +69,12 @@ public final class KafkaStore implements SegmentStore {
   @Override
   public CompletableFuture<SegmentAppender> createSegment(SegmentId id) {
     brokerProbe.loadBrokersOnce(clients.admin());
-    return openSegment(id).create();
+    return openSegment(id).createSegment();
   }
 
   @Override
   public CompletableFuture<Long> fenceSegment(SegmentId id) {
-    return openSegment(id).fence();
+    return openSegment(id).fenceSegment();
   }
 
   @Override
@@ -74,12 +86,12 @@ public final class KafkaStore implements SegmentStore {
 
   @Override
   public CompletableFuture<Void> trimSegment(SegmentId id, long offset) {
-    return openSegment(id).trim(offset);
+    return openSegment(id).trimSegment(offset);
   }
 
   @Override
   public CompletableFuture<Void> deleteSegment(SegmentId id) {
-    return openSegment(id).delete();
+    return openSegment(id).deleteSegment();
   }
 
   @Override
@@ -106,7 +118,19 @@ public final class KafkaStore implements SegmentStore {
   }
 
   private KafkaSegment openSegment(SegmentId id) {
-    return new KafkaSegment(id, clients, topic, table);
+    return new KafkaSegment(id, clients, topic, table, features, this::requestVerification);
+  }
+
+  /** A broker sends its files unchecked, so only its readers notice that they are corrupt. */
+  private void requestVerification(TopicPartition partition) {
+    nodes.listValues().stream()
+        .filter(isBroker)
+        .forEach(node ->
+            rpc.call(
+                node.rpcEndpoint(),
+                RepairProtocol.VERIFY_LOG,
+                partition.toString(),
+                VERIFICATION_TIMEOUT_MS));
   }
 
   private synchronized void replaceClients(ClientSettings settings) {

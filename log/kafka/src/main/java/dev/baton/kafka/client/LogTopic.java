@@ -7,6 +7,7 @@ import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.kafka.metadata.SegmentTable;
+import dev.baton.kafka.metadata.TopicLayout;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.Change;
@@ -87,6 +88,7 @@ final class LogTopic {
 
   private final String logCluster;
   private final MetadataStore metadata;
+  private final TopicLayout layout;
   private final String name;
   private final int partitionCount;
   private @Nullable CompletableFuture<Identity> creation;
@@ -94,17 +96,17 @@ final class LogTopic {
   LogTopic(String logCluster, MetadataStore metadata, ClusterSettings settings) {
     this.logCluster = logCluster;
     this.metadata = metadata;
-    name = "baton-" + logCluster + "-" + settings.clusterId();
-    partitionCount = settings.totalPartitionCount() + 1;
+    layout = TopicLayout.of(logCluster, settings);
+    name = layout.name();
+    partitionCount = layout.partitionCount();
   }
 
   String getName() {
     return name;
   }
 
-  /** Trial segments, whose partition is -1, use the last partition. */
   TopicPartition getPartition(SegmentId id) {
-    return new TopicPartition(name, Math.floorMod(id.partition(), partitionCount));
+    return layout.getPartition(id.partition());
   }
 
   /** Creates the topic unless the metadata shows that it once existed. */

@@ -1,6 +1,7 @@
 package dev.baton.kafka.fence;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.segment.SegmentId;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -37,6 +38,9 @@ public record ChainHeader(Kind kind, SegmentId segment, long index, long confirm
     }
     ByteBuffer buffer = ByteBuffer.wrap(key).position(Integer.BYTES);
     byte version = buffer.get();
+    if (version > VERSION) {
+      throw new UnsupportedVersionException("a Kafka record's key", "version " + version);
+    }
     if (version != VERSION || key.length != SIZE_BYTES) {
       throw new CorruptDataException(
           "a record's key has version %d and %d bytes; this release reads version %d"

@@ -1,8 +1,10 @@
 package dev.baton.kafka.metadata;
 
 import dev.baton.common.UnavailableException;
+import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.SegmentId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,8 +22,14 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
    * @param firstOffset the first offset that it needs. Its first record from there on is confirmed,
    *     and is kept even if trimmed, because a fence starts from a confirmed record.
    * @param end its final end, once recorded
+   * @param confirmedEnd an end that its appender has confirmed, and that a fence must reach
    */
-  public record Extent(SegmentId id, long openOffset, long firstOffset, @Nullable Long end) {}
+  public record Extent(
+      SegmentId id,
+      long openOffset,
+      long firstOffset,
+      @Nullable Long end,
+      @Nullable Long confirmedEnd) {}
 
   static final PartitionSegments EMPTY = new PartitionSegments(0, List.of());
 
@@ -37,13 +45,45 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
     }
     return new PartitionSegments(
         logStart,
-        Stream.concat(extents.stream(), Stream.of(new Extent(id, openOffset, openOffset, null)))
+        Stream.concat(
+                extents.stream(), Stream.of(new Extent(id, openOffset, openOffset, null, null)))
             .toList());
   }
 
+  /** Throws {@link LogMismatchException} if {@code end} would discard confirmed records. */
   public PartitionSegments withEnd(SegmentId id, long end) {
     return changeExtent(
-        id, extent -> new Extent(id, extent.openOffset(), extent.firstOffset(), end));
+        id,
+        extent -> {
+          if (extent.confirmedEnd() != null && end < extent.confirmedEnd()) {
+            throw new LogMismatchException(
+                "segment %s was shortened: offsets %d to %d were confirmed, but Kafka no longer has them"
+                    .formatted(
+                        id, Math.max(end, extent.openOffset() + 1), extent.confirmedEnd() - 1));
+          }
+          return new Extent(id, extent.openOffset(), extent.firstOffset(), end, null);
+        });
+  }
+
+  public PartitionSegments withConfirmedEnd(SegmentId id, long confirmedEnd) {
+    return changeExtent(
+        id,
+        extent ->
+            extent.end() != null
+                    || confirmedEnd <= Objects.requireNonNullElse(extent.confirmedEnd(), 0L)
+                ? extent
+                : new Extent(id, extent.openOffset(), extent.firstOffset(), null, confirmedEnd));
+  }
+
+  /** Permits fences to end the open segments wherever the log now ends. */
+  public PartitionSegments withAcceptedLoss() {
+    return new PartitionSegments(
+        logStart,
+        extents.stream()
+            .map(extent ->
+                new Extent(
+                    extent.id(), extent.openOffset(), extent.firstOffset(), extent.end(), null))
+            .toList());
   }
 
   public PartitionSegments withTrimOffset(SegmentId id, long offset) {
@@ -51,7 +91,11 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
         id,
         extent ->
             new Extent(
-                id, extent.openOffset(), Math.max(extent.firstOffset(), offset - 1), extent.end()));
+                id,
+                extent.openOffset(),
+                Math.max(extent.firstOffset(), offset - 1),
+                extent.end(),
+                extent.confirmedEnd()));
   }
 
   public PartitionSegments withoutSegment(SegmentId id, long claimOffset) {

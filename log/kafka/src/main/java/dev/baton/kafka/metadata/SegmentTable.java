@@ -7,9 +7,11 @@ import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The {@link PartitionSegments} of one log cluster, by decimal partition. Linearizable and
@@ -51,12 +53,22 @@ public final class SegmentTable {
         .thenApply(Versioned::value);
   }
 
-  public CompletableFuture<List<SegmentId>> listSegments() {
+  public CompletableFuture<Map<Integer, PartitionSegments>> readPartitions() {
     return store
         .readTable(table)
         .thenApply(entries ->
-            entries.values().stream()
-                .flatMap(entry -> entry.value().extents().stream())
+            entries.entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        entry -> Integer.valueOf(entry.getKey()),
+                        entry -> entry.getValue().value())));
+  }
+
+  public CompletableFuture<List<SegmentId>> listSegments() {
+    return readPartitions()
+        .thenApply(partitions ->
+            partitions.values().stream()
+                .flatMap(segments -> segments.extents().stream())
                 .map(PartitionSegments.Extent::id)
                 .toList());
   }

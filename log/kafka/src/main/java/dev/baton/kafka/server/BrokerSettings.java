@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +24,12 @@ final class BrokerSettings {
 
   static int getNodeId(LogServerSettings settings, Server server) {
     return settings.servers().indexOf(server) + 1;
+  }
+
+  static Set<Integer> listVoterIds(LogServerSettings settings) {
+    return listVoters(settings).stream()
+        .map(voter -> getNodeId(settings, voter))
+        .collect(Collectors.toSet());
   }
 
   static Map<String, String> createProperties(
@@ -43,17 +50,26 @@ final class BrokerSettings {
     properties.put("socket.connection.setup.timeout.ms", "1000");
     properties.put("socket.connection.setup.timeout.max.ms", "2000");
     properties.put("replica.socket.timeout.ms", "5000");
+    // Each start and each scrub reads the whole metadata log, which grows by ten records a second.
+    properties.put("metadata.log.segment.bytes", Integer.toString(8 << 20));
+    properties.put("metadata.max.retention.bytes", Integer.toString(16 << 20));
+    // Each start rebuilds all indexes, with an fsync for each segment.
+    properties.put("num.recovery.threads.per.data.dir", "8");
     addListeners(properties, settings, self);
     addSecurity(properties, credentials);
     addResourceLimits(properties);
     return properties;
   }
 
-  private static void addListeners(
-      Map<String, String> properties, LogServerSettings settings, Server self) {
+  private static List<Server> listVoters(LogServerSettings settings) {
     Map<String, Server> firstByZone = new LinkedHashMap<>();
     settings.servers().forEach(server -> firstByZone.putIfAbsent(server.zone(), server));
-    List<Server> voters = firstByZone.values().stream().limit(3).toList();
+    return firstByZone.values().stream().limit(3).toList();
+  }
+
+  private static void addListeners(
+      Map<String, String> properties, LogServerSettings settings, Server self) {
+    List<Server> voters = listVoters(settings);
     properties.put(
         "controller.quorum.voters",
         voters.stream()

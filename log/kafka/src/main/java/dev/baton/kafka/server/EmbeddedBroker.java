@@ -1,115 +1,124 @@
 package dev.baton.kafka.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.baton.common.Futures;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
-import dev.baton.common.UnavailableException;
 import dev.baton.engine.DiskCounter;
 import dev.baton.engine.LogServerSettings;
-import dev.baton.engine.LogServerSettings.Server;
 import dev.baton.engine.LogServerStartup;
-import dev.baton.kafka.client.ClientSettings;
-import dev.baton.kafka.client.PeerSecurity;
-import dev.baton.kafka.metadata.SegmentTable;
+import dev.baton.kafka.metadata.TopicLayout;
+import dev.baton.kafka.repair.BrokerDirectory;
+import dev.baton.kafka.repair.RepairService.Phase;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
+import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.Uuid;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An unmodified Kafka broker, and on three nodes a KRaft controller, in this process. */
+/**
+ * An unmodified Kafka broker, and on three nodes a KRaft controller, in this process. Damage that
+ * is found while they run is repaired by restarting them.
+ */
 public final class EmbeddedBroker implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBroker.class);
+  private static final long INTERVAL_MS = 200;
+  private static final long COUNTER_INTERVAL_MS = 1_000;
 
-  private final KafkaServer server;
-  private final ScheduledExecutorService counterThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("disk-counter").daemon().factory());
+  private final BrokerDirectory disk;
+  private final DiskCounter counter;
+  private final BrokerLauncher launcher;
+  private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
 
-  private EmbeddedBroker(KafkaServer server, DiskCounter counter) {
-    this.server = server;
-    counterThread.scheduleWithFixedDelay(
-        () -> {
-          try {
-            counter.advanceCount();
-          } catch (UnavailableException e) {
-            LOG.debug("Cannot advance the disk counter", e);
-          }
-        },
-        0,
-        1,
-        TimeUnit.SECONDS);
+  /** Whether the broker has been in sync since its last start. */
+  private volatile boolean hasCaughtUp;
+
+  private volatile boolean hasQuarantine;
+
+  private EmbeddedBroker(LogServerSettings settings, NodeContext node) {
+    counter =
+        LogServerStartup.retryUntilAvailable(
+            node.health(),
+            () -> new DiskCounter(node.dataDirectory(), node, settings.logCluster(), "kafka"));
+    disk =
+        new BrokerDirectory(
+            node.dataDirectory(),
+            TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings()).name());
+    launcher = new BrokerLauncher(settings, node, counter, disk);
   }
 
   /** Blocks until the broker serves, which needs Baton's controllers and a majority of Kafka's. */
   public static EmbeddedBroker start(LogServerSettings settings, NodeContext node) {
-    Server self = settings.findServer(node.self().name());
-    DiskCounter counter =
-        LogServerStartup.retryUntilAvailable(
-            () -> new DiskCounter(node.dataDirectory(), node, settings.logCluster(), "kafka"));
-    if (counter.isStale()) {
-      waitUntilRejoinIsSafe(settings, node);
-    }
-    UUID clusterId =
-        UUID.nameUUIDFromBytes(
-            (node.cluster().awaitSettings().clusterId() + "/" + settings.logCluster())
-                .getBytes(UTF_8));
-    KafkaServer server =
-        new KafkaServer(
-            BrokerSettings.createProperties(
-                settings,
-                self,
-                node.dataDirectory().resolve("kafka"),
-                node.cluster().credentials()),
-            new Uuid(clusterId.getMostSignificantBits(), clusterId.getLeastSignificantBits()));
-    // It has Kafka's metadata again, and is outside every in-sync
-    // set until it has that partition's data.
-    counter.markRestored();
-    node.health()
-        .addReadinessCheck(() ->
-            server.countLaggingPartitions() == 0
-                ? List.of()
-                : List.of("the log server is catching up with its peers"));
-    return new EmbeddedBroker(server, counter);
+    EmbeddedBroker broker = new EmbeddedBroker(settings, node);
+    node.health().addReadinessCheck(broker::listProblems);
+    node.health().addConditionSource(broker::listConditions);
+    broker.launcher.startKafka();
+    broker.startTasks();
+    return broker;
   }
 
   @Override
   public void close() {
-    counterThread.shutdown();
-    server.close();
+    tasks.forEach(PeriodicTask::close);
+    launcher.stopPermanently();
   }
 
-  private static void waitUntilRejoinIsSafe(LogServerSettings settings, NodeContext node) {
-    Server self = settings.findServer(node.self().name());
-    String peers =
-        settings.servers().stream()
-            .filter(server -> !server.equals(self))
-            .map(server -> server.endpoint().toString())
-            .collect(Collectors.joining(","));
-    SegmentTable segments = new SegmentTable(node.cluster().metadata(), settings.logCluster());
-    try (Admin admin =
-        new ClientSettings(peers, PeerSecurity.createClientProperties(node.cluster().credentials()))
-            .createAdmin()) {
-      LogServerStartup.retryUntilAvailable(() -> {
-        boolean hasData = !Futures.awaitResult(segments.listSegments()).isEmpty();
-        Optional<String> obstacle =
-            hasData
-                ? RejoinCheck.findFailedPrecondition(
-                    admin, BrokerSettings.getNodeId(settings, self))
-                : Optional.empty();
-        if (obstacle.isPresent()) {
-          throw new UnavailableException("its disk is empty or old, and " + obstacle.get());
-        }
-        return true;
-      });
+  private void startTasks() {
+    BooleanSupplier isFenced = () -> counter.findFenceReason().isPresent();
+    tasks.add(
+        new PeriodicTask("disk-counter", COUNTER_INTERVAL_MS, () -> true, counter::advanceCount));
+    tasks.add(new PeriodicTask("broker-fence", INTERVAL_MS, isFenced, launcher::stopPermanently));
+    tasks.add(
+        new PeriodicTask("broker-checkpoint", INTERVAL_MS, () -> true, launcher::writeCheckpoint));
+    tasks.add(new PeriodicTask("broker-repair", INTERVAL_MS, () -> true, this::advanceRepair));
+  }
+
+  private void advanceRepair() {
+    disk.deleteOverrideFile();
+    if (launcher.hasRepairableDamage()) {
+      LOG.warn("Restarting Kafka to repair its disk from the other log servers");
+      hasCaughtUp = false;
+      launcher.stopKafka();
+      try {
+        launcher.startKafka();
+      } catch (CancellationException e) {
+        LOG.info("The repair ends early: {}", e.getMessage());
+      }
+    } else if (!hasCaughtUp && launcher.listProblems().isEmpty()) {
+      disk.deleteReplacedLogs();
+      hasCaughtUp = true;
     }
+    hasQuarantine = Files.exists(disk.getQuarantineDirectory());
+  }
+
+  private List<String> listProblems() {
+    return counter.findFenceReason().map(List::of).orElseGet(launcher::listProblems);
+  }
+
+  private List<NodeCondition> listConditions() {
+    List<NodeCondition> conditions =
+        new ArrayList<>(
+            switch (launcher.getPhase()) {
+              case Phase.Stopped _ -> List.<NodeCondition>of();
+              case Phase.Verified phase -> phase.recovery().listConditions();
+              case Phase.InQuorum phase -> phase.recovery().listConditions();
+              case Phase.Serving phase ->
+                  Stream.concat(
+                          phase.scrubber().listConditions().stream(),
+                          phase.recovery().listConditions().stream().filter(_ -> !hasCaughtUp))
+                      .toList();
+            });
+    if (hasQuarantine) {
+      conditions.add(
+          new NodeCondition(
+              NodeCondition.Kind.QUARANTINE,
+              disk.getQuarantineDirectory()
+                  + " has damaged logs of which no complete copy was found; delete it once they are not needed"));
+    }
+    return conditions;
   }
 }

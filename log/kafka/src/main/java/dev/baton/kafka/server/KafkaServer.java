@@ -1,6 +1,7 @@
 package dev.baton.kafka.server;
 
 import dev.baton.common.Service;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import kafka.raft.KafkaRaftManager;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -17,12 +19,19 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.loader.LoaderManifest;
+import org.apache.kafka.image.publisher.MetadataPublisher;
+import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.MetadataVersion;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
+import org.apache.kafka.storage.internals.log.LogManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +43,19 @@ final class KafkaServer implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaRaftServer.class);
   private static final Duration LEADER_HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
+  private final SharedServer shared;
+  private final KafkaRaftManager<?> raftManager;
   private final BrokerServer broker;
   private final Optional<ControllerServer> controller;
+  private volatile MetadataImage image = MetadataImage.EMPTY;
+  private volatile boolean hasBrokerStarted;
 
-  /** Formats the storage if it is empty, and blocks until the broker serves. */
+  /** Formats the storage if it is empty, and starts KRaft, but not the broker. */
   KafkaServer(Map<String, String> properties, Uuid clusterId) {
     KafkaConfig configuration = new KafkaConfig(properties);
     formatStorage(configuration, clusterId);
     var storage = KafkaRaftServer.initializeLogDirs(configuration, LOG, "");
-    SharedServer shared =
+    shared =
         new SharedServer(
             configuration,
             storage._1(),
@@ -60,24 +73,65 @@ final class KafkaServer implements Service {
                 new ControllerServer(shared, KafkaRaftServer.configSchema(), storage._2()))
             : Optional.empty();
     controller.ifPresent(ControllerServer::startup);
-    broker.startup();
+    shared.startForBroker();
+    raftManager = shared.raftManager();
+    shared.loader().installPublishers(List.of(new ImagePublisher()));
   }
 
-  /** Counts the partitions of which this broker is a replica, but not in sync. */
-  long countLaggingPartitions() {
-    int nodeId = broker.config().nodeId();
-    return broker.metadataCache().currentImage().topics().topicsById().values().stream()
-        .flatMap(topic -> topic.partitions().values().stream())
-        .filter(partition ->
-            Replicas.contains(partition.replicas, nodeId)
-                && !Replicas.contains(partition.isr, nodeId))
-        .count();
+  /** Blocks until the broker serves. */
+  void startBroker() {
+    broker.startup();
+    hasBrokerStarted = true;
+  }
+
+  /**
+   * Starts a broker whose logs have all that it acknowledged, and so reports a clean shutdown even
+   * after a crash. Kafka then keeps it eligible to lead. After a crash of all brokers it would
+   * otherwise wait for each partition's last leader, and elect it whatever its disk has lost.
+   */
+  void startVerifiedBroker() throws IOException {
+    BrokerRegistration previous = findRegistration();
+    if (previous != null) {
+      try {
+        new CleanShutdownFileHandler(broker.config().metadataLogDir()).write(previous.epoch());
+      } catch (Exception e) {
+        throw new IOException("cannot write Kafka's clean shutdown file: " + e.getMessage(), e);
+      }
+    }
+    startBroker();
+  }
+
+  /** Returns whether Kafka's metadata has loaded, and has no live session of this broker. */
+  boolean isBrokerFenced() {
+    if (image.isEmpty()) {
+      return false;
+    }
+    BrokerRegistration registration = findRegistration();
+    return registration == null || registration.fenced();
+  }
+
+  /** Returns Kafka's metadata, which is empty until KRaft has caught up with its leader. */
+  MetadataImage getImage() {
+    return image;
+  }
+
+  KafkaRaftManager<?> getRaftManager() {
+    return raftManager;
+  }
+
+  Optional<LogManager> findLogManager() {
+    return hasBrokerStarted ? Optional.of(broker.logManager()) : Optional.empty();
   }
 
   @Override
   public void close() {
     broker.shutdown(LEADER_HANDOVER_TIMEOUT);
+    shared.stopForBroker();
     controller.ifPresent(ControllerServer::shutdown);
+  }
+
+  private @Nullable BrokerRegistration findRegistration() {
+    return image.cluster().broker(broker.config().nodeId());
   }
 
   private static void formatStorage(KafkaConfig configuration, Uuid clusterId) {
@@ -95,6 +149,19 @@ final class KafkaServer implements Service {
     } catch (Exception e) {
       throw new IllegalStateException(
           "cannot format " + configuration.metadataLogDir() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private final class ImagePublisher implements MetadataPublisher {
+    @Override
+    public String name() {
+      return "BatonImagePublisher";
+    }
+
+    @Override
+    public void onMetadataUpdate(
+        MetadataDelta delta, MetadataImage newImage, LoaderManifest manifest) {
+      image = newImage;
     }
   }
 }

@@ -44,7 +44,7 @@ class ScramClusterTest {
       adminAddress = reserveAddress();
       clientAddress = reserveAddress();
       servers.add(
-          new KafkaServer(
+          TestBrokers.startStockServer(
               Map.ofEntries(
                   Map.entry("node.id", Integer.toString(id)),
                   Map.entry("broker.rack", "rack-" + id),

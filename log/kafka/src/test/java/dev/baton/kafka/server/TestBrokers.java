@@ -21,7 +21,12 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
+import dev.baton.transport.NetworkThreads;
+import dev.baton.transport.rpc.NettyRpcClient;
+import dev.baton.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
 
 /**
  * Three real Kafka nodes in this JVM, started as log nodes start them, with Baton's metadata in
@@ -40,15 +46,20 @@ final class TestBrokers implements AutoCloseable {
 
   final ClusterAccess access;
   private final Path directory;
+  private final NetworkThreads threads = new NetworkThreads(1);
+  private final NettyRpcClient rpc;
+  private final Map<Integer, RpcServer> rpcServers = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeHealth> health = new ConcurrentHashMap<>();
   private final List<Server> servers = new ArrayList<>();
   private final Map<Integer, Service> running = new ConcurrentHashMap<>();
   private final List<Service> clients = new ArrayList<>();
 
   TestBrokers(Path directory, ClusterCredentials credentials) {
     this.directory = directory;
+    rpc = new NettyRpcClient(credentials, threads);
     access =
         new ClusterAccess(
-            "", credentials, new InMemoryMetadataStore(), null, new SimpleMeterRegistry());
+            "", credentials, new InMemoryMetadataStore(), rpc, new SimpleMeterRegistry());
     access
         .metadata()
         .updateEntry(
@@ -65,6 +76,13 @@ final class TestBrokers implements AutoCloseable {
     }
   }
 
+  /** Starts Kafka as a user would, without Baton's verification. */
+  static KafkaServer startStockServer(Map<String, String> properties, Uuid clusterId) {
+    KafkaServer server = new KafkaServer(properties, clusterId);
+    server.startBroker();
+    return server;
+  }
+
   void startAllBrokers() {
     Futures.awaitResult(
         Futures.collectAll(List.of(startBroker(0), startBroker(1), startBroker(2))));
@@ -72,8 +90,10 @@ final class TestBrokers implements AutoCloseable {
 
   CompletableFuture<Void> startBroker(int index) {
     Server server = servers.get(index);
-    NodeInfo node =
-        new NodeInfo(server.name(), Role.LOG, server.zone(), server.endpoint(), "", "blue");
+    Endpoint rpcEndpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
+    rpcServers.put(index, RpcServer.start(rpcEndpoint, access.credentials(), threads));
+    health.put(index, new NodeHealth());
+    NodeInfo node = new NodeInfo(server.name(), Role.LOG, server.zone(), rpcEndpoint, "", "blue");
     access.metadata().updateEntry(Tables.NODES, node.name(), _ -> node);
     getDisk(index).toFile().mkdirs();
     return CompletableFuture.runAsync(
@@ -84,12 +104,30 @@ final class TestBrokers implements AutoCloseable {
                     .startServer(
                         new LogServerSettings("blue", "127.0.0.1", servers),
                         new NodeContext(
-                            node, getDisk(index), access, null, null, new NodeHealth()))),
+                            node,
+                            getDisk(index),
+                            access,
+                            null,
+                            rpcServers.get(index),
+                            getHealth(index)))),
         task -> Thread.ofPlatform().daemon().start(task));
   }
 
   void stopBroker(int index) {
     running.remove(index).close();
+    rpcServers.remove(index).close();
+  }
+
+  /** Stops all brokers together, and removes what tells Kafka that they did not crash. */
+  void crashAllBrokers() throws IOException {
+    List.copyOf(running.keySet()).parallelStream().forEach(this::stopBroker);
+    for (int index = 0; index < servers.size(); index++) {
+      Files.deleteIfExists(getDisk(index).resolve("kafka/.kafka_cleanshutdown"));
+    }
+  }
+
+  NodeHealth getHealth(int index) {
+    return health.get(index);
   }
 
   Path getDisk(int index) {
@@ -137,5 +175,8 @@ final class TestBrokers implements AutoCloseable {
   public void close() {
     closeStores();
     running.values().parallelStream().forEach(Service::close);
+    rpcServers.values().forEach(Service::close);
+    rpc.close();
+    threads.close();
   }
 }

@@ -11,6 +11,7 @@ import dev.baton.common.TestCertificates;
 import dev.baton.common.TestPorts;
 import dev.baton.kafka.client.ClientSettings;
 import dev.baton.kafka.client.PeerSecurity;
+import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.HealthCheck.Outcome;
@@ -23,12 +24,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
@@ -61,7 +65,7 @@ class UsersClusterTest {
     stockAddress = "127.0.0.1:" + TestPorts.reservePort();
     String controller = "127.0.0.1:" + TestPorts.reservePort();
     stockBroker =
-        new KafkaServer(
+        TestBrokers.startStockServer(
             Map.of(
                 "node.id",
                 "1",
@@ -216,6 +220,48 @@ class UsersClusterTest {
     assertThatThrownBy(() -> TestSegments.readRecords(store, id, end + 3, end + 5))
         .isInstanceOf(LogMismatchException.class)
         .hasMessageContaining("was shortened");
+  }
+
+  @Test
+  void aFenceDoesNotRecordAnEndBelowTheConfirmedOne() {
+    SegmentStore store = openStore("truncated");
+    SegmentTable table = new SegmentTable(brokers.access.metadata(), "truncated");
+    SegmentId id = TestSegments.createId();
+    long end =
+        TestSegments.getEnd(
+            TestSegments.appendRecords(awaitResult(store.createSegment(id)), 5, 100));
+    Conditions.waitUntil(
+        "the appender has recorded its confirmed end",
+        TestBrokers.TIMEOUT,
+        () -> Objects.equals(awaitResult(table.readExtent(id)).confirmedEnd(), end));
+    awaitResult(
+        table.updatePartition(id.partition(), segments -> segments.withConfirmedEnd(id, end + 2)));
+
+    assertThatThrownBy(() -> awaitResult(store.fenceSegment(id)))
+        .isInstanceOf(LogMismatchException.class)
+        .hasMessageContaining("offsets %d to %d were confirmed", end, end + 1);
+    assertThat(awaitResult(table.readExtent(id)).end()).isNull();
+  }
+
+  @Test
+  void recordsThatKafkaDeletedAreAHardError() {
+    SegmentStore store = openStore("deleted");
+    SegmentId id = TestSegments.createId();
+    long end =
+        TestSegments.getEnd(
+            TestSegments.appendRecords(awaitResult(store.createSegment(id)), 5, 100));
+    awaitReply(
+        admin
+            .deleteRecords(
+                Map.of(
+                    new TopicPartition("baton-deleted-test", id.partition()),
+                    RecordsToDelete.beforeOffset(4)))
+            .all());
+
+    assertThatThrownBy(() -> TestSegments.readRecords(store, id, 1, end))
+        .isInstanceOf(LogMismatchException.class)
+        .hasMessageContaining(
+            "offsets 1 to 3 of baton-deleted-test-%d are missing", id.partition());
   }
 
   @Test

@@ -1,0 +1,256 @@
+package dev.baton.kafka.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
+import dev.baton.common.Polling;
+import dev.baton.common.UnavailableException;
+import dev.baton.engine.DiskCounter;
+import dev.baton.engine.LogServerSettings;
+import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.engine.LogServerStartup;
+import dev.baton.kafka.client.ClientSettings;
+import dev.baton.kafka.client.PeerSecurity;
+import dev.baton.kafka.metadata.PartitionSegments;
+import dev.baton.kafka.metadata.SegmentTable;
+import dev.baton.kafka.metadata.TopicLayout;
+import dev.baton.kafka.repair.BrokerCheckpoint;
+import dev.baton.kafka.repair.BrokerDirectory;
+import dev.baton.kafka.repair.BrokerPeers;
+import dev.baton.kafka.repair.DiskRecovery;
+import dev.baton.kafka.repair.RepairService;
+import dev.baton.kafka.repair.RepairService.Phase;
+import dev.baton.kafka.repair.Scrubber;
+import dev.baton.kafka.repair.VerifiedDisk;
+import dev.baton.node.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and stops Kafka, and verifies and repairs its disk at each start. One thread at a time may
+ * start it, and any may stop it.
+ */
+final class BrokerLauncher {
+  /** A step that throws {@link UnavailableException} while it needs another node. */
+  private interface Step {
+    void runStep() throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerLauncher.class);
+
+  private final LogServerSettings settings;
+  private final NodeContext node;
+  private final DiskCounter counter;
+  private final BrokerDirectory disk;
+  private final Server self;
+  private final int nodeId;
+  private final Uuid clusterId;
+  private final BrokerPeers peers;
+  private final RepairService repairs;
+  private final FeatureGate features;
+  private volatile List<String> startProblems = List.of();
+  private volatile boolean isClosed;
+
+  /** Guarded by this. Both are set only once the broker serves. */
+  private @Nullable KafkaServer server;
+
+  private @Nullable BrokerCheckpoint checkpoint;
+
+  BrokerLauncher(
+      LogServerSettings settings, NodeContext node, DiskCounter counter, BrokerDirectory disk) {
+    this.settings = settings;
+    this.node = node;
+    this.counter = counter;
+    this.disk = disk;
+    self = settings.findServer(node.self().name());
+    nodeId = BrokerSettings.getNodeId(settings, self);
+    UUID id =
+        UUID.nameUUIDFromBytes(
+            (node.cluster().awaitSettings().clusterId() + "/" + settings.logCluster())
+                .getBytes(UTF_8));
+    clusterId = new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    peers =
+        new BrokerPeers(
+            node.cluster(),
+            streamPeers()
+                .collect(
+                    Collectors.toMap(
+                        peer -> BrokerSettings.getNodeId(settings, peer), Server::name)));
+    repairs = new RepairService(node.rpc(), disk, nodeId);
+    features = node.cluster().watchFeatures();
+  }
+
+  /** Blocks until the broker serves. Throws {@link CancellationException} once closed. */
+  void startKafka() {
+    try {
+      startProblems = List.of("the log server is verifying its disk");
+      DiskRecovery recovery = verifyDisk();
+      repairs.setPhase(new Phase.Verified(recovery));
+      repeatStep(() ->
+          recovery.repairMetadataLog(BrokerSettings.listVoterIds(settings), this::isRedundant));
+      KafkaServer starting =
+          new KafkaServer(
+              BrokerSettings.createProperties(
+                  settings, self, disk.getKafkaDirectory(), node.cluster().credentials()),
+              clusterId);
+      try {
+        startBroker(starting, recovery);
+      } catch (CancellationException e) {
+        starting.close();
+        throw e;
+      }
+      startProblems = List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot recover " + disk.root() + ": " + e, e);
+    }
+  }
+
+  synchronized void stopKafka() {
+    if (server != null) {
+      startProblems = List.of("the log server has stopped");
+      if (getPhase() instanceof Phase.Serving serving) {
+        serving.scrubber().close();
+      }
+      try {
+        writeCheckpoint();
+      } catch (UnavailableException e) {
+        LOG.warn("Stopping without a last checkpoint: {}", e.getMessage());
+      }
+      repairs.setPhase(new Phase.Stopped());
+      server.close();
+      server = null;
+    }
+  }
+
+  /** Stops Kafka, and cancels a start that waits for other nodes. */
+  void stopPermanently() {
+    isClosed = true;
+    stopKafka();
+  }
+
+  /** Records what the running broker has committed. Blocks for an fsync. */
+  synchronized void writeCheckpoint() {
+    if (checkpoint != null && getPhase() instanceof Phase.Serving serving) {
+      checkpoint = checkpoint.withProgress(serving.broker());
+      storeCheckpoint(checkpoint);
+    }
+  }
+
+  /** Blocks while it asks the peers. */
+  boolean hasRepairableDamage() {
+    return getPhase() instanceof Phase.Serving serving
+        && serving.scrubber().hasRepairableDamage(peers, BrokerSettings.listVoterIds(settings));
+  }
+
+  Phase getPhase() {
+    return repairs.getPhase();
+  }
+
+  /** Returns why the node is not ready. Non-blocking. */
+  List<String> listProblems() {
+    return getPhase() instanceof Phase.Serving serving && !serving.broker().isInSync()
+        ? List.of("the log server is catching up with its peers")
+        : startProblems;
+  }
+
+  private DiskRecovery verifyDisk() throws IOException {
+    SegmentTable table = new SegmentTable(node.cluster().metadata(), settings.logCluster());
+    Map<Integer, PartitionSegments> partitions =
+        LogServerStartup.retryUntilAvailable(() -> Futures.awaitResult(table.readPartitions()));
+    TopicLayout layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
+    Map<String, Long> trimOffsets = new HashMap<>();
+    partitions.forEach((partition, segments) ->
+        trimOffsets.put(layout.getPartition(partition).toString(), segments.logStart()));
+    return new DiskRecovery(
+        VerifiedDisk.verifyDisk(disk, clusterId.toString(), nodeId, counter.isStale(), trimOffsets),
+        peers,
+        nodeId,
+        !counter.isMetadataRestored()
+            && partitions.values().stream().allMatch(segments -> segments.extents().isEmpty()),
+        log ->
+            partitions.keySet().stream()
+                .filter(partition -> layout.getPartition(partition).toString().equals(log))
+                .forEach(partition ->
+                    Futures.awaitResult(
+                        table.updatePartition(partition, PartitionSegments::withAcceptedLoss))));
+  }
+
+  private void startBroker(KafkaServer starting, DiskRecovery recovery) throws IOException {
+    KafkaLogs logs = new KafkaLogs(starting, disk.topic(), nodeId);
+    repairs.setPhase(new Phase.InQuorum(recovery, logs));
+    repeatStep(() -> {
+      // A fenced broker cannot become eligible for more partitions.
+      if (!Polling.waitUntil(5_000, () -> isClosed || starting.isBrokerFenced()) || isClosed) {
+        throw new UnavailableException(
+            "Kafka's controllers have no quorum, or another process runs as this broker");
+      }
+      recovery.repairPartitions(logs.listPartitions());
+    });
+    BrokerCheckpoint recovered = recovery.finishRecovery();
+    storeCheckpoint(recovered);
+    counter.markRestored();
+    starting.startVerifiedBroker();
+    synchronized (this) {
+      requireOpen();
+      server = starting;
+      checkpoint = recovered;
+      repairs.setPhase(new Phase.Serving(recovery, logs, new Scrubber(disk, logs)));
+    }
+  }
+
+  private void storeCheckpoint(BrokerCheckpoint value) {
+    if (features.isEnabled(Feature.KAFKA_CHECKPOINTS)) {
+      BrokerCheckpoint.getFile(disk).writeValue(value);
+    }
+  }
+
+  private void repeatStep(Step step) {
+    LogServerStartup.retryUntilAvailable(() -> {
+      requireOpen();
+      try {
+        step.runStep();
+        return true;
+      } catch (UnavailableException e) {
+        startProblems = List.of("the log server cannot start: " + e.getMessage());
+        throw e;
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot repair " + disk.root() + ": " + e, e);
+      }
+    });
+  }
+
+  private void requireOpen() {
+    if (isClosed) {
+      throw new CancellationException("the log server was stopped");
+    }
+  }
+
+  private boolean isRedundant() {
+    String address =
+        streamPeers().map(peer -> peer.endpoint().toString()).collect(Collectors.joining(","));
+    try (Admin admin =
+        new ClientSettings(
+                address, PeerSecurity.createClientProperties(node.cluster().credentials()))
+            .createAdmin()) {
+      return RejoinCheck.isRedundant(admin, nodeId);
+    }
+  }
+
+  private Stream<Server> streamPeers() {
+    return settings.servers().stream().filter(peer -> !peer.equals(self));
+  }
+}
