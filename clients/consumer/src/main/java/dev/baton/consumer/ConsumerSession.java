@@ -3,12 +3,14 @@ package dev.baton.consumer;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.Versioned;
 import dev.baton.log.ReadResult;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
 import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
 import java.util.Map;
 import java.util.Optional;
@@ -45,16 +47,17 @@ final class ConsumerSession<E extends Exception> {
     this.name = name;
     this.sink = sink;
     registration = new ConsumerRegistration(metadata, ConsumerProgress.Kind.USER, name);
-    boolean isRegistered =
+    Optional<Versioned<ConsumerProgress>> registered =
         Futures.awaitResult(
-                metadata.readEntry(
-                    Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.USER, name)))
-            .isPresent();
+            metadata.readEntry(
+                Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.USER, name)));
+    boolean isRegistered = registered.isPresent();
     Optional<ConsumerCheckpoint> stored =
         sink.recoverCheckpoint().map(ConsumerCheckpoint::fromBytes);
     if (stored.isPresent()) {
       checkOwner(stored.get());
       processed.putAll(stored.get().partitions());
+      registered.ifPresent(progress -> requireReplayable(metadata, progress));
     } else if (isRegistered) {
       throw new ConflictException(
           "consumer \""
@@ -112,6 +115,30 @@ final class ConsumerSession<E extends Exception> {
     hasResults = false;
     isPublicationDue = true;
     lastCommitMs = ThreadEventLoop.readMonotonicMs();
+  }
+
+  /** Refuses an old checkpoint before a commit makes the sink discard what came after it. */
+  private void requireReplayable(MetadataStore metadata, Versioned<ConsumerProgress> registered) {
+    Futures.awaitResult(registration.rewindProgress(registered, processed));
+    if (processed.isEmpty()) {
+      // A consumer that has never published holds each partition at its retained start.
+      Retention retention =
+          Futures.awaitResult(metadata.readEntry(Tables.RETENTION, Tables.SINGLETON_KEY))
+              .orElseThrow()
+              .value();
+      registered
+          .value()
+          .partitions()
+          .forEach((partition, progress) -> {
+            if (progress.checkpoint().position().compareTo(retention.startOf(partition).position())
+                > 0) {
+              throw new ConflictException(
+                  "the checkpoint of consumer \""
+                      + name
+                      + "\" predates its registration; restore the latest checkpoint");
+            }
+          });
+    }
   }
 
   private void checkOwner(ConsumerCheckpoint checkpoint) {

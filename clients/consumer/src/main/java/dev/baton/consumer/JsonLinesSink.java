@@ -24,7 +24,8 @@ import java.util.Optional;
 
 /**
  * Appends events to a file as JSON Lines. A commit syncs the file, and then stores its length with
- * the checkpoint in {@code FILE.checkpoint}; recovery truncates the file to that length.
+ * the checkpoint in {@code FILE.checkpoint}; the first write after a recovery truncates the file to
+ * that length, so a checkpoint that the consumer refuses removes nothing.
  */
 public final class JsonLinesSink implements TransactionalSink<IOException>, Closeable {
   private static final StoredFormat FORMAT = new StoredFormat("BCJL", 1);
@@ -41,6 +42,7 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
   private final Path stateFile;
   private final FileChannel channel;
   private final JsonGenerator json;
+  private boolean hasUncommittedTail;
 
   /**
    * Opens or creates {@code outputFile}, or throws {@link ConflictException} if another consumer
@@ -81,18 +83,21 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
           "output %s has %d bytes, but %s says that %d were committed"
               .formatted(outputFile, channel.size(), stateFile, state.outputLength()));
     }
-    channel.truncate(state.outputLength()).position(state.outputLength());
+    channel.position(state.outputLength());
+    hasUncommittedTail = channel.size() > state.outputLength();
     return Optional.of(state.checkpoint());
   }
 
   @Override
   public void processBatch(EventBatch batch) throws IOException {
+    discardUncommittedTail();
     batch.writeJsonLines(json);
     json.flush();
   }
 
   @Override
   public void commitTransaction(byte[] checkpoint) throws IOException {
+    discardUncommittedTail();
     channel.force(false);
     DurableFiles.replaceFile(
         stateFile, FORMAT.wrapPayload(Json.toBytes(new State(channel.position(), checkpoint))));
@@ -102,6 +107,13 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private void discardUncommittedTail() throws IOException {
+    if (hasUncommittedTail) {
+      channel.truncate(channel.position());
+      hasUncommittedTail = false;
+    }
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {

@@ -164,6 +164,37 @@ class ExactlyOnceConsumerTest {
   }
 
   @Test
+  void anOldOrForeignCheckpointRemovesNothingThatCannotBeReplayed() throws Exception {
+    Path checkpointFile = output.resolveSibling("events.jsonl.checkpoint");
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+    byte[] oldCheckpoint = Files.readAllBytes(checkpointFile);
+    sendBatches(1);
+    try (JsonLinesSink sink = new JsonLinesSink(output)) {
+      consumeUntilPublished(sink);
+    }
+    String committed = Files.readString(output);
+
+    Files.write(checkpointFile, oldCheckpoint);
+    try (JsonLinesSink sink = new JsonLinesSink(output)) {
+      assertThatThrownBy(
+              () -> new ExactlyOnceConsumer("other").consumeEvents(metadata, SETTINGS, log, sink))
+          .hasMessageContaining("belongs to consumer");
+      assertThat(output).hasContent(committed);
+      consumeEvents(sink, 1, Crash.NONE);
+      consumeUntilPublished(sink);
+    }
+    assertThat(output).hasContent(committed);
+
+    Files.write(checkpointFile, oldCheckpoint);
+    metadata.updateEntry(
+        Tables.RETENTION, Tables.SINGLETON_KEY, _ -> new Retention(Map.of(0, log.getEnd(0))));
+    assertThatThrownBy(() -> consumeToFile(1, Crash.NONE))
+        .hasMessageContaining("at sequence 3, but the log was trimmed to 6");
+    assertThat(output).hasContent(committed);
+  }
+
+  @Test
   void reportsDifferentLogAndRemoval() throws Exception {
     sendBatches(1);
     consumeToFile(1, Crash.NONE);

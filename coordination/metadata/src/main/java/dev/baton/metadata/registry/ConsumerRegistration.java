@@ -3,10 +3,13 @@ package dev.baton.metadata.registry;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.CommitPlan;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.LogMismatchException;
 import dev.baton.metadata.MetadataStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -63,6 +66,45 @@ public final class ConsumerRegistration {
                     next.checkpoint().position().compareTo(previous.checkpoint().position()) < 0
                         ? previous
                         : previous.advanceTo(next.checkpoint(), next.boundaries()))));
+  }
+
+  /**
+   * Moves the stored progress back to {@code progress} where that is earlier, so that the log stays
+   * readable from there. Fails with {@link LogMismatchException} if it is already trimmed, and with
+   * {@code ConflictException} after a concurrent change.
+   */
+  public CompletableFuture<?> rewindProgress(
+      Versioned<ConsumerProgress> current, Map<Integer, PartitionProgress> progress) {
+    Map<Integer, PartitionProgress> rewound = new TreeMap<>(current.value().partitions());
+    progress.forEach((partition, next) ->
+        rewound.computeIfPresent(
+            partition,
+            (_, stored) ->
+                next.checkpoint().position().compareTo(stored.checkpoint().position()) < 0
+                    ? next
+                    : stored));
+    if (rewound.equals(current.value().partitions())) {
+      return CompletableFuture.allOf();
+    }
+    return metadata
+        .readEntry(Tables.RETENTION, Tables.SINGLETON_KEY)
+        .thenApply(Optional::orElseThrow)
+        .thenCompose(retention -> {
+          progress.forEach((partition, next) -> {
+            Checkpoint start = retention.value().startOf(partition);
+            if (next.checkpoint().position().compareTo(start.position()) < 0) {
+              throw new LogMismatchException(
+                  "the checkpoint of consumer \"%s\" is older than its last commit: partition %d is at sequence %d, but the log was trimmed to %d; restore the latest checkpoint"
+                      .formatted(name, partition, next.checkpoint().sequence(), start.sequence()));
+            }
+          });
+          return metadata.commit(
+              List.of(
+                  Tables.CONSUMERS.put(
+                      key, new ConsumerProgress(kind, name, rewound), current.version()),
+                  Tables.RETENTION.put(
+                      Tables.SINGLETON_KEY, retention.value(), retention.version())));
+        });
   }
 
   /** Stops retaining {@code partitions} for this consumer. */
