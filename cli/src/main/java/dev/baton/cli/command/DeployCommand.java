@@ -1,19 +1,15 @@
 package dev.baton.cli.command;
 
 import dev.baton.cli.config.ConfigurationFiles;
-import dev.baton.cli.config.NodeFiles;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
-import dev.baton.cli.config.TopologyChange;
 import dev.baton.cli.deploy.ClusterDirectory;
-import dev.baton.cli.deploy.SystemdUnit;
-import dev.baton.client.ClusterFile;
+import dev.baton.cli.deploy.Deployment;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -40,35 +36,40 @@ final class DeployCommand implements Callable<Integer> {
       names = "--data-root",
       paramLabel = "DIR",
       description =
-          "Parent of the nodes' data directories on their hosts (default: ${DEFAULT-VALUE}).")
-  private Path dataRoot = Path.of("/var/lib/baton");
+          "Parent of the nodes' data directories on their hosts (default: as before, or "
+              + Deployment.DEFAULT_DATA_ROOT
+              + ").")
+  private @Nullable Path dataRoot;
+
+  @Option(
+      names = "--data-moved",
+      description = "Permits a new --data-root for an existing cluster.")
+  private boolean isDataMoved;
+
+  @Option(
+      names = "--new-credentials",
+      description = "Replaces an existing cluster's missing secrets.yaml or ca-key.pem.")
+  private boolean permitsNewCredentials;
 
   @Override
   public Integer call() throws IOException {
     Topology topology = ConfigurationFiles.readYaml(topologyFile, Topology.class);
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
-    if (Files.exists(outputDirectory.resolve(ClusterFile.FILE_NAME))) {
-      Path anyConfiguration =
-          directory.getConfigurationFile(
-              ClusterFile.readFrom(outputDirectory).nodes().getFirst().name());
-      new TopologyChange(NodeFiles.load(anyConfiguration).configuration().topology(), topology)
-          .requireCompatible();
+    Optional<Deployment> previous = directory.readDeployment();
+    Deployment deployment = Deployment.planDeployment(topology, dataRoot, isDataMoved, previous);
+    if (previous.isPresent() && !permitsNewCredentials) {
+      directory.requireCredentials(previous.get().topology());
     }
-    boolean isLoopbackOnly =
-        topology.nodes().stream()
-            .allMatch(node -> Set.of("127.0.0.1", "localhost").contains(node.host()));
-    directory.writeNodeFiles(
-        topology, dataRoot.toAbsolutePath(), isLoopbackOnly ? null : "0.0.0.0");
-    directory.writeClusterFile(topology, dataRoot.toAbsolutePath(), Map.of());
+    deployment.writeFiles(directory);
     for (NodeSpecification node : topology.nodes()) {
-      Files.writeString(
-          directory
-              .getConfigurationFile(node.name())
-              .resolveSibling("baton-" + node.name() + ".service"),
-          SystemdUnit.renderUnit(node, topology, dataRoot.toAbsolutePath()));
       System.out.printf(
           "%-16s %-10s %-8s %s%n",
           node.name(), node.role(), node.zone(), node.toNodeInfo(topology.clientTls()).url());
+    }
+    for (String name : directory.deleteRemovedNodes(topology)) {
+      System.out.printf(
+          "Deleted the credentials of %1$s. Stop it, delete /etc/baton/%1$s on its host, and run: baton node remove %1$s%n",
+          name);
     }
     System.out.printf(
         "%nCopy each directory in %s to /etc/baton/ on its host, and enable its unit.%nThen run: baton status --dir %s%n",

@@ -17,7 +17,10 @@ import java.nio.file.Path;
 /** Reads and writes the YAML files that describe a cluster and its nodes. */
 public final class ConfigurationFiles {
   private static final ObjectMapper YAML =
-      Json.buildMapper(YAMLMapper.builder().disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER));
+      Json.buildMapper(
+          YAMLMapper.builder()
+              .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
+              .addModule(DecimalDeserializer.createModule()));
 
   private ConfigurationFiles() {}
 

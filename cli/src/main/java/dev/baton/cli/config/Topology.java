@@ -8,6 +8,7 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.InvalidInputException;
 import dev.baton.engine.LogEngine;
 import dev.baton.engine.LogServerSettings;
+import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Role;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ public record Topology(
     Validation.requireRange("log_retention_seconds", logRetentionSeconds, 0, Integer.MAX_VALUE);
     Validation.requireRange("replica_max_age_seconds", replicaMaxAgeSeconds, 0, Integer.MAX_VALUE);
     Validation.requireRange("replica_max_bytes", replicaMaxBytes, 0, Long.MAX_VALUE);
+    AddressGuard.checkRanges(webhookAllow);
     logClusters = normalizeLogClusters(logClusters);
     nodes = assignPorts(nodes);
     validateNodes(nodes, logClusters.keySet());
@@ -116,9 +118,13 @@ public record Topology(
 
   private static Map<String, String> normalizeLogClusters(Map<String, String> engines) {
     Map<String, String> normalized = new LinkedHashMap<>();
-    engines.forEach((name, engine) ->
-        normalized.put(
-            Validation.normalizeName("log_clusters", name), LogEngine.findEngine(engine).name()));
+    engines.forEach((name, engine) -> {
+      if (normalized.put(
+              Validation.normalizeName("log_clusters", name), LogEngine.findEngine(engine).name())
+          != null) {
+        throw new InvalidInputException("log_clusters has the name \"" + name + "\" twice");
+      }
+    });
     if (normalized.isEmpty()) {
       throw new InvalidInputException("log_clusters must name at least one log cluster");
     }

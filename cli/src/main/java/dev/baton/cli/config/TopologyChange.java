@@ -5,40 +5,64 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.metadata.registry.Role;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An edit of the topology of a cluster that may be running. */
 public record TopologyChange(Topology previous, Topology next) {
+  private static final String NEW_CLUSTER = "for a new cluster, use a new --dir";
+  private static final String NEW_LOG_CLUSTER =
+      "add a log cluster with a new name and new nodes, and switch to it";
+  private static final String NEW_NODE = "remove the node, and add one with a new name";
+
   /**
    * Throws {@link InvalidInputException} if running nodes would ignore the edit, or be harmed by
    * it.
    */
   public void requireCompatible() {
-    requireUnchanged("partitions", previous.partitions(), next.partitions());
+    requireUnchanged("partitions", previous.partitions(), next.partitions(), NEW_CLUSTER);
     // A node's index in these lists is its ID in ZooKeeper or in Kafka.
-    requireUnchanged("the list of controllers", listControllers(previous), listControllers(next));
+    requireUnchanged(
+        "the list of controllers", listControllers(previous), listControllers(next), NEW_CLUSTER);
     previous
         .logClusters()
         .forEach((name, engine) -> {
-          if (engine.equals("kafka") && engine.equals(next.logClusters().get(name))) {
+          requireUnchanged(
+              "the engine of log cluster " + name,
+              engine,
+              next.logClusters().getOrDefault(name, engine),
+              NEW_LOG_CLUSTER);
+          if (engine.equals("kafka") && next.logClusters().containsKey(name)) {
             requireUnchanged(
                 "the list of servers of log cluster " + name,
                 listLogServers(previous, name),
-                listLogServers(next, name));
+                listLogServers(next, name),
+                NEW_LOG_CLUSTER);
           }
         });
-    next.nodes().forEach(this::requireStablePort);
+    for (NodeSpecification node : next.nodes()) {
+      previous.nodes().stream()
+          .filter(earlier -> earlier.name().equals(node.name()))
+          .forEach(earlier -> requireSameNode(earlier, node));
+    }
   }
 
-  /** Default ports depend on the order of a host's nodes. */
-  private void requireStablePort(NodeSpecification node) {
-    for (NodeSpecification earlier : previous.nodes()) {
-      if (earlier.name().equals(node.name())
-          && earlier.host().equals(node.host())
-          && !Objects.equals(earlier.port(), node.port())) {
-        throw new InvalidInputException(
-            "the port of node %s would change from %d to %d; set \"port: %2$d\" on it"
-                .formatted(node.name(), earlier.port(), node.port()));
-      }
+  /** A name stands for a data directory, and for the copies that were placed on it by zone. */
+  private static void requireSameNode(NodeSpecification earlier, NodeSpecification node) {
+    requireUnchanged("the role of node " + node.name(), earlier.role(), node.role(), NEW_NODE);
+    if (node.role() == Role.LOG) {
+      requireUnchanged(
+          "the log_cluster of node " + node.name(),
+          earlier.logCluster(),
+          node.logCluster(),
+          NEW_LOG_CLUSTER);
+      requireUnchanged(
+          "the zone of node " + node.name(), earlier.zone(), node.zone(), NEW_LOG_CLUSTER);
+    }
+    // Default ports depend on the order of a host's nodes.
+    if (earlier.host().equals(node.host()) && !Objects.equals(earlier.port(), node.port())) {
+      throw new InvalidInputException(
+          "the port of node %s would change from %d to %d; set \"port: %2$d\" on it"
+              .formatted(node.name(), earlier.port(), node.port()));
     }
   }
 
@@ -52,11 +76,12 @@ public record TopologyChange(Topology previous, Topology next) {
         .toList();
   }
 
-  private static void requireUnchanged(String subject, Object previousValue, Object nextValue) {
-    if (!previousValue.equals(nextValue)) {
+  private static void requireUnchanged(
+      String subject, @Nullable Object previousValue, @Nullable Object nextValue, String remedy) {
+    if (!Objects.equals(previousValue, nextValue)) {
       throw new InvalidInputException(
-          "%s cannot change from %s to %s; for a new cluster, use a new --dir"
-              .formatted(subject, previousValue, nextValue));
+          "%s cannot change from %s to %s; %s"
+              .formatted(subject, previousValue, nextValue, remedy));
     }
   }
 }

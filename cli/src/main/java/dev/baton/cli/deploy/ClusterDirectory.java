@@ -5,13 +5,20 @@ import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
 import dev.baton.client.ClusterFile;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.Secrets;
+import dev.baton.metadata.registry.Role;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record ClusterDirectory(Path path) {
+  private static final String SECRETS_FILE = "secrets.yaml";
+  private static final String AUTHORITY_FILE = "ca-key.pem";
+
   record ClusterSecrets(String clusterSecret, String adminToken, String metricsToken) {}
 
   public ClusterDirectory {
@@ -89,8 +99,78 @@ public record ClusterDirectory(Path path) {
         .writeTo(path);
   }
 
+  /** Returns what was last generated here. */
+  public Optional<Deployment> readDeployment() throws IOException {
+    for (String name : listNodeNames()) {
+      NodeConfiguration configuration =
+          ConfigurationFiles.readYaml(getConfigurationFile(name), NodeConfiguration.class);
+      // Controllers are never removed, so their files are current.
+      if (configuration.findSelf().role() == Role.CONTROLLER) {
+        return Optional.of(
+            new Deployment(
+                configuration.topology(),
+                Path.of(configuration.dataDir()).resolve("..").normalize()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Throws {@link InvalidInputException} if a generation would replace what the nodes of {@code
+   * topology} use.
+   */
+  public void requireCredentials(Topology topology) {
+    for (String name :
+        topology.tls() || topology.clientTls()
+            ? List.of(SECRETS_FILE, AUTHORITY_FILE)
+            : List.of(SECRETS_FILE)) {
+      if (!Files.exists(path.resolve(name))) {
+        throw new InvalidInputException(
+            path.resolve(name)
+                + " is missing, and running nodes would refuse new credentials; restore it, or add --new-credentials and restart all nodes together");
+      }
+    }
+  }
+
+  /**
+   * Deletes the generated files of the nodes that {@code topology} lacks, and returns their names.
+   */
+  public List<String> deleteRemovedNodes(Topology topology) throws IOException {
+    List<String> removed = new ArrayList<>(listNodeNames());
+    topology.nodes().forEach(node -> removed.remove(node.name()));
+    for (String name : removed) {
+      Path configurationFile = getConfigurationFile(name);
+      Files.deleteIfExists(configurationFile.resolveSibling(NodeConfiguration.NODE_IDENTITY_FILE));
+      Files.deleteIfExists(configurationFile.resolveSibling(NodeConfiguration.CA_FILE));
+      Files.deleteIfExists(getUnitFile(name));
+      Files.delete(configurationFile);
+      try {
+        Files.delete(path.resolve("nodes", name));
+      } catch (DirectoryNotEmptyException _) {
+        // The remaining files are the operator's.
+      }
+    }
+    return removed;
+  }
+
+  Path getUnitFile(String nodeName) {
+    return getConfigurationFile(nodeName).resolveSibling("baton-" + nodeName + ".service");
+  }
+
+  private List<String> listNodeNames() throws IOException {
+    try (Stream<Path> nodes = Files.list(path.resolve("nodes"))) {
+      return nodes
+          .map(node -> node.getFileName().toString())
+          .filter(name -> Files.exists(getConfigurationFile(name)))
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
   private ClusterSecrets loadOrCreateSecrets() throws IOException {
-    Path file = path.resolve("secrets.yaml");
+    Path file = path.resolve(SECRETS_FILE);
     if (!Files.exists(file)) {
       ConfigurationFiles.writeYaml(
           file,
@@ -101,7 +181,7 @@ public record ClusterDirectory(Path path) {
   }
 
   private void writeCertificates(Topology topology) throws IOException, GeneralSecurityException {
-    Path authorityFile = path.resolve("ca-key.pem");
+    Path authorityFile = path.resolve(AUTHORITY_FILE);
     if (!Files.exists(authorityFile)) {
       ConfigurationFiles.writePrivateFile(
           authorityFile, CertificateAuthority.createAuthorityIdentity());

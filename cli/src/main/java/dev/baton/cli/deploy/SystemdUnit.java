@@ -2,8 +2,10 @@ package dev.baton.cli.deploy;
 
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
+import dev.baton.common.InvalidInputException;
 import dev.baton.metadata.registry.Role;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** Renders the systemd service of a node. */
 public final class SystemdUnit {
@@ -12,6 +14,20 @@ public final class SystemdUnit {
 
   private SystemdUnit() {}
 
+  /** Refuses the characters to which a unit's path settings give a meaning. */
+  static void requireSupportedPath(Path dataRoot) {
+    if (Pattern.compile("[\"\\\\%:\\p{Cntrl}]").matcher(dataRoot.toString()).find()) {
+      throw new InvalidInputException(
+          "--data-root "
+              + dataRoot
+              + " must not contain '\"', '\\', '%', ':' or control characters");
+    }
+  }
+
+  /**
+   * {@code BindPaths} exposes a {@code dataRoot} that {@code ProtectHome} or {@code PrivateTmp}
+   * hides.
+   */
   public static String renderUnit(NodeSpecification node, Topology topology, Path dataRoot) {
     long colocatedCount =
         topology.nodes().stream().filter(other -> other.host().equals(node.host())).count();
@@ -26,11 +42,13 @@ public final class SystemdUnit {
     Description=Baton %2$s node %1$s
     Wants=network-online.target
     After=network-online.target
+    RequiresMountsFor="%4$s/%1$s"
     StartLimitIntervalSec=0
 
     [Service]
     User=baton
     UMask=0077
+    BindPaths="%4$s"
     ReadWritePaths="%4$s"
     Environment="BATON_JAVA_OPTIONS=%3$s @/opt/baton/bin/server.options%5$s"
     ExecStart=/opt/baton/bin/baton server --config /etc/baton/%1$s/baton.yaml
@@ -42,7 +60,7 @@ public final class SystemdUnit {
     NoNewPrivileges=true
     PrivateTmp=true
     ProtectSystem=strict
-    ProtectHome=true
+    ProtectHome=tmpfs
 
     [Install]
     WantedBy=multi-user.target

@@ -42,6 +42,16 @@ class TopologyTest {
     assertThat(parseTopology(saved)).isEqualTo(parseTopology(clean));
   }
 
+  @Test
+  void readsLeadingZerosAsDecimal() throws IOException {
+    Topology topology =
+        parseTopology(
+            Files.readString(EXAMPLE)
+                .replace("partitions: 256", "partitions: 0256\nreplica_max_age_seconds: 0_900"));
+    assertThat(topology.partitions()).isEqualTo(256);
+    assertThat(topology.replicaMaxAgeSeconds()).isEqualTo(900);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -54,6 +64,9 @@ class TopologyTest {
           name: job-2     | name: job-1      | "job-1" twice
           name: job-2     | name: ../job     | name "../job"
           zone: c         | zone: b          | role controller are in zones [a, b]
+          partitions: 256 | partitions: 0x10 | partitions: value "0x10" is not an integer
+          partitions: 256 | webhook_allow: [10.0.0.0/33] | webhook_allow: "10.0.0.0/33"
+          green: book     | Blue: book       | the name "Blue" twice
           bookkeeper      | pulsar           | engine "pulsar"
           """)
   void errorNamesKeyAndValue(String original, String replacement, String expected)
@@ -73,6 +86,10 @@ class TopologyTest {
           partitions: 256           | partitions: 128 | partitions cannot change from 256 to 128
           (.*controller-1.*\\n)(.*\\n) | $2$1            | the list of controllers cannot change
           (.*green-1.*\\n)(.*\\n)      | $2$1            | servers of log cluster green cannot change
+          blue(?=[:,])              | main            | log_cluster of node blue-1 cannot change from blue to main
+          blue: bookkeeper          | blue: kafka     | engine of log cluster blue cannot change
+          job-2, role: job          | job-2, role: query | role of node job-2 cannot change
+          blue, zone: a             | blue, zone: d   | zone of node blue-1 cannot change
           name: job-1               | $0, port: 9500  | job-1 would change from 9404 to 9500
           """)
   void refusesAnEditThatRunningNodesCannotFollow(
@@ -80,7 +97,7 @@ class TopologyTest {
     String text = Files.readString(EXAMPLE).replace("green: bookkeeper", "green: kafka");
     TopologyChange change =
         new TopologyChange(
-            parseTopology(text), parseTopology(text.replaceFirst(pattern, replacement)));
+            parseTopology(text), parseTopology(text.replaceAll(pattern, replacement)));
 
     assertThatThrownBy(change::requireCompatible)
         .isInstanceOf(InvalidInputException.class)

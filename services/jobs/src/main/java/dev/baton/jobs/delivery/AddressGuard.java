@@ -91,6 +91,13 @@ public final class AddressGuard {
     return ranges.stream().anyMatch(range -> range.matches(new InetSocketAddress(address, 0)));
   }
 
+  /**
+   * Throws {@link InvalidInputException} unless each of {@code ranges} is an address or a range.
+   */
+  public static void checkRanges(List<String> ranges) {
+    ranges.forEach(range -> parseRange(String.valueOf(range)));
+  }
+
   private static List<IpSubnetFilterRule> parseRanges(List<String> ranges) {
     return ranges.stream().map(AddressGuard::parseRange).toList();
   }

@@ -1,0 +1,101 @@
+package dev.baton.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class DeployCommandTest {
+  @TempDir Path directory;
+  private String topology;
+
+  @BeforeEach
+  void readExample() throws IOException {
+    topology = Files.readString(Path.of("../deploy/topology.yaml"));
+  }
+
+  @Test
+  void keepsTheDataRootUnlessTheDataWasMoved() throws IOException {
+    runDeploy("--data-root", "/srv/baton/");
+    runDeploy();
+    assertThat(getNodeFile("blue-1/baton.yaml")).content().contains("/srv/baton/blue-1");
+
+    assertThatThrownBy(() -> runDeploy("--data-root", "/srv/other"))
+        .hasMessageContaining("from /srv/baton to /srv/other");
+    runDeploy("--data-root", "/srv/other", "--data-moved");
+    assertThat(getNodeFile("blue-1/baton.yaml")).content().contains("/srv/other/blue-1");
+  }
+
+  @Test
+  void checksAnEditEvenWithoutTheClusterFile() throws IOException {
+    runDeploy();
+    Files.delete(directory.resolve("cluster/cluster.json"));
+    topology = topology.replace("partitions: 256", "partitions: 128");
+    assertThatThrownBy(this::runDeploy).hasMessageContaining("partitions cannot change");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secrets.yaml", "ca-key.pem"})
+  void replacesMissingCredentialsOnlyOnRequest(String fileName) throws IOException {
+    runDeploy();
+    Files.delete(directory.resolve("cluster", fileName));
+    assertThatThrownBy(this::runDeploy).hasMessageContaining(fileName + " is missing");
+    runDeploy("--new-credentials");
+    assertThat(directory.resolve("cluster", fileName)).exists();
+  }
+
+  @Test
+  void deletesOnlyTheGeneratedFilesOfRemovedNodes() throws IOException {
+    runDeploy();
+    Files.writeString(getNodeFile("ingest-3/notes.txt"), "notes");
+    topology = topology.replaceAll(".*(job-2|ingest-3).*\n", "");
+    runDeploy();
+    assertThat(getNodeFile("job-2")).doesNotExist();
+    assertThat(getNodeFile("ingest-3").toFile().list()).containsExactly("notes.txt");
+  }
+
+  @Test
+  void theUnitWaitsForItsVolumeAndCanReachAHomeDirectory() throws IOException {
+    runDeploy("--data-root", "/home/baton/data");
+    assertThat(Files.readAllLines(getNodeFile("blue-1/baton-blue-1.service")))
+        .contains(
+            "RequiresMountsFor=\"/home/baton/data/blue-1\"",
+            "ProtectHome=tmpfs",
+            "BindPaths=\"/home/baton/data\"");
+  }
+
+  @Test
+  void refusesSettingsThatCannotWorkAndWritesNothing() {
+    assertThatThrownBy(() -> runDeploy("--data-root", "~/data"))
+        .hasMessageContaining("absolute path");
+    assertThatThrownBy(() -> runDeploy("--data-root", "/data/100%"))
+        .hasMessageContaining("/data/100%");
+    topology += "replica_max_bytes: 500\n";
+    assertThatThrownBy(this::runDeploy).hasMessageContaining("replica_max_bytes 500");
+    assertThat(directory.resolve("cluster")).doesNotExist();
+  }
+
+  private void runDeploy(String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("topology.yaml"), topology);
+    CommandLine.populateCommand(
+            new DeployCommand(),
+            Stream.concat(
+                    Stream.of("--topology=" + file, "--dir=" + directory.resolve("cluster")),
+                    Stream.of(options))
+                .toArray(String[]::new))
+        .call();
+  }
+
+  private Path getNodeFile(String path) {
+    return directory.resolve("cluster/nodes", path);
+  }
+}
