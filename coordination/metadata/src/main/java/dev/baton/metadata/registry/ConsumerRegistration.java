@@ -2,9 +2,9 @@ package dev.baton.metadata.registry;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.Versioned;
-import dev.baton.metadata.CommitPlan;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LogMismatchException;
+import dev.baton.metadata.CommitPlan;
 import dev.baton.metadata.MetadataStore;
 import java.util.Collection;
 import java.util.List;
