@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.bookkeeper.storage.FileDamage;
+import dev.baton.bookkeeper.storage.TestEntries;
+import dev.baton.common.FeatureGate;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.node.NodeCondition.Kind;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One bookie with one damaged file. */
@@ -81,12 +85,20 @@ class DamagedBookieTest extends BookieFaultFixture {
     assertServesAlone(0, appended);
   }
 
-  @Test
-  void corruptUnconfirmedEntryIsDroppedOnceTheSegmentEndsBelowIt() throws Exception {
-    bookies.stopBookie(1);
-    bookies.stopBookie(2);
-    TestSegments.assertAppendFails(appender);
-    bookies.stopBookie(0);
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void corruptEntryThatNoPeerHasKeepsNoHealthyBookieInLimbo(int entryCount) throws Exception {
+    IntStream.range(0, 3).parallel().forEach(bookies::stopBookie);
+    try (EntryStore store =
+        new EntryStore(
+            bookies.getDisk(0).resolve(JOURNAL).getParent(),
+            EntryStore.MIN_BUFFER_BYTES,
+            FeatureGate.ALL_ENABLED,
+            _ -> {})) {
+      for (int offset = 0; offset < entryCount; offset++) {
+        store.addEntry(TestEntries.createEntry(LedgerRecord.toLedgerId(id), offset, 100)).join();
+      }
+    }
     FileDamage.FLIP_BIT.applyTo(bookies.getDisk(0).resolve(JOURNAL), 55);
     IntStream.range(0, 3).forEach(bookies::startBookie);
 

@@ -1,5 +1,6 @@
 package dev.baton.bookkeeper.storage;
 
+import static dev.baton.bookkeeper.storage.TestEntries.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,6 @@ import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.UnsupportedVersionException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import java.io.File;
 import java.io.IOException;
@@ -22,12 +22,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -378,20 +376,5 @@ class EntryStoreTest {
     boolean isEqual = createEntry(ledgerId, offset, payloadBytes).equals(stored);
     ReferenceCountUtil.release(stored);
     return isEqual;
-  }
-
-  private static ByteBuf createEntry(long ledgerId, long offset, int payloadBytes) {
-    ByteBuf entry =
-        Unpooled.buffer(36 + payloadBytes)
-            .writeLong(ledgerId)
-            .writeLong(offset)
-            .writeLong(offset - 1)
-            .writeLong(0);
-    byte[] payload = new byte[payloadBytes];
-    new SplittableRandom(ledgerId << 32 | offset).nextBytes(payload);
-    CRC32C checksum = new CRC32C();
-    checksum.update(entry.nioBuffer());
-    checksum.update(payload);
-    return entry.writeInt((int) checksum.getValue()).writeBytes(payload);
   }
 }
