@@ -96,7 +96,7 @@ class DamagedBookieTest extends BookieFaultFixture {
             FeatureGate.ALL_ENABLED,
             _ -> {})) {
       for (int offset = 0; offset < entryCount; offset++) {
-        store.addEntry(TestEntries.createEntry(LedgerRecord.toLedgerId(id), offset, 100)).join();
+        store.addEntry(TestEntries.createEntry(LedgerRecord.toLedgerId(id), offset, 100, 0)).join();
       }
     }
     FileDamage.FLIP_BIT.applyTo(bookies.getDisk(0).resolve(JOURNAL), 55);

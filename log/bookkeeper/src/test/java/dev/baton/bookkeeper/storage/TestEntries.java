@@ -10,11 +10,16 @@ public final class TestEntries {
   private TestEntries() {}
 
   public static ByteBuf createEntry(long ledgerId, long offset, int payloadBytes) {
+    return createEntry(ledgerId, offset, payloadBytes, offset);
+  }
+
+  public static ByteBuf createEntry(
+      long ledgerId, long offset, int payloadBytes, long confirmedEnd) {
     ByteBuf entry =
         Unpooled.buffer(36 + payloadBytes)
             .writeLong(ledgerId)
             .writeLong(offset)
-            .writeLong(offset - 1)
+            .writeLong(confirmedEnd - 1)
             .writeLong(0);
     byte[] payload = new byte[payloadBytes];
     new SplittableRandom(ledgerId << 32 | offset).nextBytes(payload);
