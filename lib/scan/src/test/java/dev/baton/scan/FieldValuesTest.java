@@ -75,7 +75,7 @@ class FieldValuesTest {
     Filter filter =
         new Filter(
             field, FilterOperator.parse(op), Json.parse(operand.getBytes(UTF_8), Object.class));
-    RowFilter.compile(DatasetFilter.of("shop"), List.of(filter), FilterCombination.AND)
+    RowFilter.compile(DatasetFilter.of("Shop\n"), List.of(filter), FilterCombination.AND)
         .selectRows(block, rows);
     assertThat(formatRows()).isEqualTo(expectedRows == null ? "" : expectedRows);
   }

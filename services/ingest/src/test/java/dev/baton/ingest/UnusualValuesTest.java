@@ -37,6 +37,8 @@ class UnusualValuesTest {
           LOGS | 'body':{'intValue':1e+21} | /data/body | 1.0E21
           LOGS | 'body':{'intValue':'-7'} | /data/body | -7
           LOGS | 'body':{'boolValue':'true'} | /data/body | true
+          LOGS | 'body':{'doubleValue':'n/a'} | /data/body | n/a
+          METRICS | 'asDouble':-Infinity | /data/m | -Infinity
           METRICS | 'asInt':'1.5' | /data/m | 1.5
           TRACES | 'name':7,'droppedAttributesCount':-1 | /data/name | 7
           TRACES | 'kind':'SIDEWAYS' | /data/span.kind | unspecified

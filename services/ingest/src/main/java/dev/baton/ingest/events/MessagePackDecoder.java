@@ -17,6 +17,7 @@ import org.msgpack.core.MessageInsufficientBufferException;
 import org.msgpack.core.MessagePack;
 import org.msgpack.core.MessagePackException;
 import org.msgpack.core.MessageUnpacker;
+import org.msgpack.value.ValueType;
 
 /**
  * Converts MessagePack to JSON for {@code jsonDecoder}, so that both encodings share one mapping to
@@ -120,10 +121,22 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
     }
 
     private void copyKey(int depth) throws IOException {
-      switch (input.getNextFormat().getValueType()) {
-        case STRING, BINARY -> copyString();
+      ValueType type = input.getNextFormat().getValueType();
+      try {
+        if (type.isRawType()) {
+          copyString();
+        } else {
+          convertKey(type, depth);
+        }
+      } catch (InvalidEventException e) {
+        rejectEvent(e);
+      }
+    }
+
+    private void convertKey(ValueType type, int depth) throws IOException {
+      switch (type) {
         case NIL, BOOLEAN, INTEGER, FLOAT -> output.writeString(input.unpackValue().toString());
-        case EXTENSION -> copyValue(depth);
+        case STRING, BINARY, EXTENSION -> copyValue(depth);
         case ARRAY, MAP -> {
           input.skipValue();
           throw new InvalidEventException("the key of a map is an array or a map");
@@ -161,11 +174,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
       output.writeRaw('{');
       for (int i = 0; i < count; i++) {
         writeSeparator(i);
-        try {
-          copyKey(depth);
-        } catch (InvalidEventException e) {
-          rejectEvent(e);
-        }
+        copyKey(depth);
         output.writeRaw(':');
         copyValue(depth + 1);
       }

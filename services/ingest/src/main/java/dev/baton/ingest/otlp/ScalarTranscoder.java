@@ -31,7 +31,9 @@ record ScalarTranscoder(JsonReader json, ProtoWriter writer) {
 
   /** Writes the next value with its tag, or throws {@link InvalidEventException}. */
   void copyScalar(FieldSchema field) {
-    json.readValueAsText();
+    if (field.type() != FieldDescriptor.Type.DOUBLE || !json.readNonFiniteNumber()) {
+      json.readValueAsText();
+    }
     try {
       switch (field.type()) {
         case STRING -> writeBytes(field, json.text(), json.textOffset(), json.textLength());
@@ -45,12 +47,21 @@ record ScalarTranscoder(JsonReader json, ProtoWriter writer) {
         default -> copyInteger(field);
       }
     } catch (IllegalArgumentException | ArithmeticException _) {
+      copyUnreadableValue(field);
+    }
+  }
+
+  /** An attribute or body such as {@code {"doubleValue": "n/a"}} keeps its text. */
+  private void copyUnreadableValue(FieldSchema field) {
+    if (!field.descriptor().getContainingType().getName().equals("AnyValue")) {
       String expected =
           isId(field) ? "hexadecimal ID" : field.type().name().toLowerCase(Locale.ROOT);
       throw new InvalidEventException(
           "%s \"%s\" is not a valid %s"
               .formatted(field.descriptor().getJsonName(), json.abbreviateText(), expected));
     }
+    writer.writeVarint(NestedValueWriter.STRING_VALUE);
+    writer.writeBytes(json.text(), json.textOffset(), json.textLength());
   }
 
   /** OTLP departs from protobuf's JSON mapping for trace and span IDs. */
@@ -169,8 +180,9 @@ record ScalarTranscoder(JsonReader json, ProtoWriter writer) {
   }
 
   private void writeDouble(int tag) {
+    double value = json.parseDouble();
     writer.writeVarint(tag);
-    writer.writeFixed(Double.doubleToLongBits(json.parseDouble()), Long.BYTES);
+    writer.writeFixed(Double.doubleToLongBits(value), Long.BYTES);
   }
 
   private void writeBytes(FieldSchema field, byte[] bytes, int offset, int length) {
