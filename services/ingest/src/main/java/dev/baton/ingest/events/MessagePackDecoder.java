@@ -68,15 +68,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
       this.rejections = rejections;
     }
 
-    /** Replaces an invalid value by an empty string, and rejects its event. */
-    void copyValue(int depth) throws IOException {
-      try {
-        copyValidValue(depth);
-      } catch (InvalidEventException e) {
-        rejectEvent(e);
-      }
-    }
-
+    /** Rejects the current event, and writes an empty string for its invalid value or key. */
     private void rejectEvent(InvalidEventException cause) throws IOException {
       if (eventIndex < 0) {
         throw cause;
@@ -86,7 +78,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
     }
 
     /** Consumes an invalid value, and writes nothing of it, before it throws. */
-    private void copyValidValue(int depth) throws IOException {
+    void copyValue(int depth) throws IOException {
       MessageFormat format = input.getNextFormat();
       switch (format.getValueType()) {
         case NIL -> {
@@ -163,7 +155,11 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
       for (int i = 0; i < count; i++) {
         eventIndex = depth == -ENVELOPE_DEPTH ? i : eventIndex;
         writeSeparator(i);
-        copyValue(depth + 1);
+        try {
+          copyValue(depth + 1);
+        } catch (InvalidEventException e) {
+          rejectEvent(e);
+        }
       }
       output.writeRaw(']');
     }
@@ -176,7 +172,11 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
         writeSeparator(i);
         copyKey(depth);
         output.writeRaw(':');
-        copyValue(depth + 1);
+        try {
+          copyValue(depth + 1);
+        } catch (InvalidEventException e) {
+          rejectEvent(e);
+        }
       }
       output.writeRaw('}');
     }
