@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.TlsFiles;
+import dev.baton.metadata.client.MetadataWitness;
 import dev.baton.node.ClusterConnection;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -45,13 +46,18 @@ public record NodeFiles(Path directory, NodeConfiguration configuration) {
 
   /** Connects to the cluster with this node's zone and credentials. */
   public ClusterConnection openConnection(MeterRegistry meters) {
+    return openConnection(meters, new MetadataWitness());
+  }
+
+  public ClusterConnection openConnection(MeterRegistry meters, MetadataWitness witness) {
 
     return ClusterConnection.open(
         configuration.topology().listMetadataEndpoints(),
         configuration.findSelf().zone(),
         loadCredentials(),
         meters,
-        NodeThreads.createForRpc(configuration.findSelf().role()));
+        NodeThreads.createForRpc(configuration.findSelf().role()),
+        witness);
   }
 
   private TlsFiles findTlsFiles(String identityFile) {

@@ -2,12 +2,12 @@ package dev.baton.cli.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.cli.config.DirectoryLock;
 import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeFiles;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.NodeThreads;
 import dev.baton.common.BatonException;
-import dev.baton.common.ConflictException;
 import dev.baton.common.Endpoint;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.FeatureGate;
@@ -16,6 +16,7 @@ import dev.baton.common.Secrets;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.client.MetadataWitness;
 import dev.baton.metadata.registry.SupportedLevel;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterConnection;
@@ -25,6 +26,7 @@ import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.node.NodeStatus;
+import dev.baton.node.WitnessFile;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
@@ -32,11 +34,7 @@ import dev.baton.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -62,19 +60,8 @@ public final class NodeProcess {
 
   /** Runs the node until the process ends. SIGTERM stops it gracefully. */
   public void runNode() throws IOException, InterruptedException {
-    // It holds customers' events, and the credentials of webhooks and log clusters.
-    Path dataDirectory =
-        Files.createDirectories(
-            files.resolveDataDirectory(),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    try (FileChannel lockFile =
-        FileChannel.open(
-            dataDirectory.resolve("node.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      if (lockFile.tryLock() == null) {
-        throw new ConflictException("data_dir " + dataDirectory + " is in use by another process");
-      }
+    Path dataDirectory = files.resolveDataDirectory();
+    try (var _ = DirectoryLock.acquire(dataDirectory, "data_dir")) {
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopServices, "shutdown"));
       startServices(dataDirectory);
       Thread.currentThread().join();
@@ -84,7 +71,7 @@ public final class NodeProcess {
   private void startServices(Path dataDirectory) throws IOException {
     NodeConfiguration configuration = files.configuration();
     NodeSpecification self = configuration.findSelf();
-    ClusterConnection connection = files.openConnection(meters);
+    ClusterConnection connection = files.openConnection(meters, startWitness(dataDirectory));
     RpcServer rpc =
         RpcServer.start(
             new Endpoint(configuration.resolveBindHost(), self.rpcEndpoint().port()),
@@ -104,15 +91,31 @@ public final class NodeProcess {
             http,
             rpc,
             health);
+    http.setStartProblems(() -> health.getStatus().problems());
     serveMonitoring(node);
 
-    Roles roles = new Roles(configuration, node, connection.threads(), shutdownOrder::push);
+    Roles roles = new Roles(configuration, node, connection, shutdownOrder::push);
     roles.startRole(() -> registerNode(node));
     // Requests in flight finish before the role hands its partitions over.
     shutdownOrder.push(http);
     http.markStarted();
     health.setPhase(NodeStatus.Phase.RUNNING);
     LOG.info("Started {} node {} at {}", self.role(), self.name(), node.self().url());
+  }
+
+  /** A node that already runs continues from its caches, as it does without controllers. */
+  private MetadataWitness startWitness(Path dataDirectory) {
+    WitnessFile file = new WitnessFile(dataDirectory, files.configuration().name());
+    shutdownOrder.push(file);
+    MetadataWitness witness = file.witness();
+    health.addStartCheck(() -> witness.findRefusal().stream().toList());
+    health.addConditionSource(() ->
+        witness
+            .findRefusal()
+            .map(reason -> new NodeCondition(NodeCondition.Kind.DAMAGE, reason))
+            .stream()
+            .toList());
+    return witness;
   }
 
   private void serveMonitoring(NodeContext node) {

@@ -6,10 +6,13 @@ import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
 import dev.baton.cli.console.WebConsole;
+import dev.baton.common.Endpoint;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
+import dev.baton.controller.Bootstrap;
 import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
+import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.zookeeper.MemberHistory;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.engine.LogEngine;
@@ -22,21 +25,27 @@ import dev.baton.jobs.RuleApi;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.logclient.LogClient;
+import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.registry.Role;
+import dev.baton.node.ClusterConnection;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.query.QueryService;
 import dev.baton.replica.ReplicaHost;
 import dev.baton.replica.ReplicaSettings;
-import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.writer.WriterService;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Wires the modules that make up each role. */
 final class Roles {
@@ -47,15 +56,15 @@ final class Roles {
   private final NodeConfiguration configuration;
   private final Topology topology;
   private final NodeContext node;
-  private final NetworkThreads rpcThreads;
+  private final ClusterConnection connection;
   private final Consumer<Service> onServiceStart;
 
   Roles(
       NodeConfiguration configuration,
       NodeContext node,
-      NetworkThreads rpcThreads,
+      ClusterConnection connection,
       Consumer<Service> onServiceStart) {
-    this.rpcThreads = rpcThreads;
+    this.connection = connection;
     this.configuration = configuration;
     this.topology = configuration.topology();
     this.node = node;
@@ -78,11 +87,16 @@ final class Roles {
         switch (node.self().role()) {
           case CONTROLLER -> {
             MetadataServer metadataServer = startMetadataServer();
-            yield () -> startController(metadataServer);
+            Optional<MetadataRestore> restore =
+                MetadataRestore.findPending(node, metadataServer, listCopyHolders());
+            yield () -> startController(metadataServer, restore);
           }
           case LOG -> this::startLogServer;
           case INGEST -> this::startIngestNode;
-          case QUERY -> this::startQueryNode;
+          case QUERY -> {
+            startMetadataCopy();
+            yield this::startQueryNode;
+          }
           case JOB -> this::startJobNode;
         };
     registerNode.run();
@@ -122,7 +136,7 @@ final class Roles {
     return server;
   }
 
-  private void startController(MetadataServer metadataServer) {
+  private void startController(MetadataServer metadataServer, Optional<MetadataRestore> restore) {
     ControlSettings settings =
         new ControlSettings(
             configuration.adminTokenHash(),
@@ -130,7 +144,9 @@ final class Roles {
             topology.logClusters().keySet().stream().map(topology::describeLogCluster).toList(),
             TimeUnit.SECONDS.toMillis(topology.logRetentionSeconds()),
             topology.nodes().stream().map(NodeSpecification::name).toList());
-    trackService(ControlService.start(node, openStores(), metadataServer::isLeader, settings));
+    SegmentStores stores = openStores();
+    new Bootstrap(node, metadataServer, stores, settings, restore).awaitCluster();
+    trackService(ControlService.start(node, stores, metadataServer::isLeader, settings));
     WebConsole.addOperatorRoutes(node.http());
   }
 
@@ -147,9 +163,38 @@ final class Roles {
   private void startIngestNode() {
     KeyAuthenticator authenticator = new KeyAuthenticator(node);
     WriterService writers =
-        trackService(WriterService.start(node, rpcThreads.selectProtocolLoop(), openStores()));
+        trackService(
+            WriterService.start(node, connection.threads().selectProtocolLoop(), openStores()));
     trackService(IngestService.start(node, authenticator, writers.log()));
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
+  }
+
+  /** Returns the first query node of each zone. */
+  private Map<String, Endpoint> listCopyHolders() {
+    Map<String, NodeSpecification> holdersByZone = new HashMap<>();
+    topology
+        .listNodes(Role.QUERY)
+        .forEach(holder -> holdersByZone.putIfAbsent(holder.zone(), holder));
+    return holdersByZone.values().stream()
+        .collect(Collectors.toMap(NodeSpecification::name, NodeSpecification::rpcEndpoint));
+  }
+
+  /** A restore reads the copy before any node can register. */
+  private void startMetadataCopy() {
+    if (listCopyHolders().containsKey(node.self().name())) {
+      MetadataCopy copy =
+          trackService(
+              new MetadataCopy(
+                  node.dataDirectory(), connection.metadata(), node.cluster().watchFeatures()));
+      node.rpc().addMethod(MetadataCopy.METHOD, copy::answerRequest);
+      node.health()
+          .addConditionSource(() ->
+              copy
+                  .findFault()
+                  .map(fault -> new NodeCondition(NodeCondition.Kind.MISSING_COPY, fault))
+                  .stream()
+                  .toList());
+    }
   }
 
   private void startQueryNode() {

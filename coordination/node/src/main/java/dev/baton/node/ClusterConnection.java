@@ -3,6 +3,7 @@ package dev.baton.node;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Service;
+import dev.baton.metadata.client.MetadataWitness;
 import dev.baton.metadata.client.RemoteMetadataStore;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.NettyRpcClient;
@@ -21,10 +22,11 @@ public final class ClusterConnection implements Service {
       String zone,
       ClusterCredentials credentials,
       MeterRegistry meters,
-      NetworkThreads threads) {
+      NetworkThreads threads,
+      MetadataWitness witness) {
     this.threads = threads;
     rpc = new NettyRpcClient(credentials, threads);
-    metadata = new RemoteMetadataStore(controllers, rpc);
+    metadata = new RemoteMetadataStore(controllers, rpc, witness);
     access = new ClusterAccess(zone, credentials, metadata, rpc, meters);
   }
 
@@ -34,7 +36,8 @@ public final class ClusterConnection implements Service {
       String zone,
       ClusterCredentials credentials,
       MeterRegistry meters) {
-    return open(controllers, zone, credentials, meters, new NetworkThreads(1));
+    return open(
+        controllers, zone, credentials, meters, new NetworkThreads(1), new MetadataWitness());
   }
 
   /** Connects on {@code threads}, which the connection closes. */
@@ -43,12 +46,17 @@ public final class ClusterConnection implements Service {
       String zone,
       ClusterCredentials credentials,
       MeterRegistry meters,
-      NetworkThreads threads) {
-    return new ClusterConnection(controllers, zone, credentials, meters, threads);
+      NetworkThreads threads,
+      MetadataWitness witness) {
+    return new ClusterConnection(controllers, zone, credentials, meters, threads, witness);
   }
 
   public ClusterAccess access() {
     return access;
+  }
+
+  public RemoteMetadataStore metadata() {
+    return metadata;
   }
 
   /** Returns the network threads, which a node's servers share. */

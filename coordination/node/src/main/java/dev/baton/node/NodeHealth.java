@@ -20,6 +20,11 @@ public final class NodeHealth {
     checks.add(check);
   }
 
+  /** Adds a non-blocking check that returns the reasons why the node's start has not finished. */
+  public void addStartCheck(Supplier<List<String>> check) {
+    checks.add(() -> phase == NodeStatus.Phase.STARTING ? check.get() : List.of());
+  }
+
   /**
    * Makes the node unready while it reaches neither the controllers nor the log, so that load
    * balancers avoid a zone that is cut off. Either symptom alone may affect all nodes alike.

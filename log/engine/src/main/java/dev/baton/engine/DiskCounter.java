@@ -4,6 +4,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;

@@ -1,37 +1,115 @@
 package dev.baton.controller;
 
+import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
-import dev.baton.common.PeriodicTask;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
+import dev.baton.controller.restore.LogRestart;
+import dev.baton.controller.restore.MetadataRestore;
+import dev.baton.controller.zookeeper.MetadataServer;
+import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.Change;
-import dev.baton.metadata.TableCache;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Creates the metadata of a new cluster. */
-final class Bootstrap {
+/** Fills empty metadata: from a restore if one was requested, and otherwise with a new cluster. */
+public final class Bootstrap {
+  private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
   private static final int SYSTEM_PARTITION_COUNT = 1;
   private static final long RETRY_INTERVAL_MS = 100;
 
-  private Bootstrap() {}
+  /** Enough for the running nodes of an existing cluster to reach a new quorum. */
+  private static final long OBJECTION_TIMEOUT_MS = 700;
 
-  /** Blocks until the cluster exists, and creates it while this controller leads. */
-  static ClusterSettings awaitCluster(
-      ClusterAccess cluster, BooleanSupplier isLeader, ControlSettings settings) {
-    TableCache<ClusterSettings> existing = cluster.awaitTable(Tables.SETTINGS);
-    try (var _ =
-        new PeriodicTask(
-            "bootstrap",
-            RETRY_INTERVAL_MS,
-            () -> isLeader.getAsBoolean() && existing.getEntry(Tables.SINGLETON_KEY).isEmpty(),
-            () -> Futures.awaitResult(cluster.metadata().commit(listInitialChanges(settings))))) {
-      return cluster.awaitSettings();
+  private final MetadataStore metadata;
+  private final MetadataServer server;
+  private final SegmentStores stores;
+  private final ControlSettings settings;
+  private final Optional<MetadataRestore> restore;
+  private final long creationTimeMs = ThreadEventLoop.readMonotonicMs() + OBJECTION_TIMEOUT_MS;
+  private volatile String problem = "the metadata is being read";
+
+  /** The controllers must have had a quorum. */
+  public Bootstrap(
+      NodeContext node,
+      MetadataServer server,
+      SegmentStores stores,
+      ControlSettings settings,
+      Optional<MetadataRestore> restore) {
+    this.metadata = node.cluster().metadata();
+    this.server = server;
+    this.stores = stores;
+    this.settings = settings;
+    this.restore = restore;
+    node.health().addStartCheck(() -> List.of(problem));
+  }
+
+  /** Blocks until the cluster exists, and does the work while this controller leads. */
+  public void awaitCluster() {
+    while (true) {
+      try {
+        completeMetadata();
+        return;
+      } catch (UnavailableException | ConflictException e) {
+        if (!problem.equals(e.getMessage())) {
+          problem = String.valueOf(e.getMessage());
+          LOG.info("The cluster cannot start yet: {}", problem);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MS));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void completeMetadata() throws IOException {
+    if (Futures.awaitResult(metadata.readEntry(Tables.SETTINGS, Tables.SINGLETON_KEY)).isEmpty()) {
+      if (restore.isPresent()) {
+        requireLeadership("restore the metadata");
+        restore.get().restoreMetadata();
+      } else {
+        createCluster();
+      }
+    }
+    if (LogRestart.isPending(metadata)) {
+      requireLeadership("create the new log");
+      LogRestart.createSegments(metadata, stores);
+    }
+    if (restore.isPresent()) {
+      restore.get().deleteRequest();
+    }
+  }
+
+  private void createCluster() {
+    List<String> refusals = server.listRefusedNodes();
+    if (!refusals.isEmpty()) {
+      throw new UnavailableException("no new cluster is created, because " + refusals.getFirst());
+    }
+    requireLeadership("create the cluster");
+    if (ThreadEventLoop.readMonotonicMs() < creationTimeMs) {
+      throw new UnavailableException("checking that no node belongs to an existing cluster");
+    }
+    Futures.awaitResult(metadata.commit(listInitialChanges(settings)));
+  }
+
+  private void requireLeadership(String action) {
+    if (!server.isLeader()) {
+      throw new UnavailableException(
+          "waiting for the leading controller to " + action + "; its /readyz has the details");
     }
   }
 

@@ -60,7 +60,7 @@ public final class ControlService {
       NodeContext node, SegmentStores stores, BooleanSupplier isLeader, ControlSettings settings) {
     ClusterAccess access = node.cluster();
     MetadataStore metadata = access.metadata();
-    ClusterSettings clusterSettings = Bootstrap.awaitCluster(access, isLeader, settings);
+    ClusterSettings clusterSettings = access.awaitSettings();
     ThreadEventLoop loop = new ThreadEventLoop("control");
     TableCache<SwitchHistory> switchCache = access.awaitTable(SwitchHistory.TABLE);
     Supplier<Versioned<SwitchHistory>> cachedHistory =
@@ -98,6 +98,7 @@ public final class ControlService {
         router,
         new EnvironmentRegistry(
             metadata,
+            access.watchFeatures(),
             clusterSettings.partitionCount(),
             new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions));
     new UpgradeApi(access).addRoutes(router);

@@ -3,12 +3,11 @@ package dev.baton.metadata.client;
 import dev.baton.common.Endpoint;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
-import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.protocol.MetadataReply;
 import dev.baton.metadata.protocol.MetadataRequest;
-import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Calls one controller until the first failure. Replies that arrive after that are dropped, so two
@@ -18,16 +17,20 @@ final class ControllerChannel {
   private static final long CALL_TIMEOUT_MS = 30_000;
 
   private final Endpoint controller;
-  private final RpcClient rpc;
+  private final ControllerTransport transport;
   private final EventLoop loop;
   private final Runnable onReply;
-  private final Runnable onFailure;
+  private final Consumer<Throwable> onFailure;
   private boolean isOpen = true;
 
   ControllerChannel(
-      Endpoint controller, RpcClient rpc, EventLoop loop, Runnable onReply, Runnable onFailure) {
+      Endpoint controller,
+      ControllerTransport transport,
+      EventLoop loop,
+      Runnable onReply,
+      Consumer<Throwable> onFailure) {
     this.controller = controller;
-    this.rpc = rpc;
+    this.transport = transport;
     this.loop = loop;
     this.onReply = onReply;
     this.onFailure = onFailure;
@@ -49,7 +52,7 @@ final class ControllerChannel {
   CompletableFuture<MetadataReply> sendRequest(MetadataRequest request) {
     CompletableFuture<MetadataReply> result = new CompletableFuture<>();
     loop.onCompletion(
-        rpc.call(controller, MetadataProtocol.METHOD, request, CALL_TIMEOUT_MS),
+        transport.callController(controller, request, CALL_TIMEOUT_MS),
         reply -> {
           if (isOpen) {
             onReply.run();
@@ -62,7 +65,7 @@ final class ControllerChannel {
         failure -> {
           if (isOpen && failure instanceof UnavailableException) {
             close();
-            onFailure.run();
+            onFailure.accept(failure);
           }
           result.completeExceptionally(failure);
         });

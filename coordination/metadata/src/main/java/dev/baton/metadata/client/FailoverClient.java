@@ -4,10 +4,8 @@ import dev.baton.common.Cancellable;
 import dev.baton.common.Endpoint;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
-import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.protocol.MetadataReply;
 import dev.baton.metadata.protocol.MetadataRequest;
-import dev.baton.transport.rpc.RpcClient;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,7 +38,7 @@ final class FailoverClient {
       Function<ControllerChannel, CompletableFuture<T>> attempt, CompletableFuture<T> result) {}
 
   private final List<Endpoint> controllers;
-  private final RpcClient rpc;
+  private final ControllerTransport transport;
   private final EventLoop loop;
   private final Consumer<ControllerChannel> onActivation;
   private final Set<Operation<?>> unfinished = new LinkedHashSet<>();
@@ -52,16 +50,17 @@ final class FailoverClient {
   private @Nullable ControllerChannel active;
   private long silenceTimeoutMs = MIN_SILENCE_TIMEOUT_MS;
   private long lastReplyMs;
+  private String lastFailure = "no reply";
   private boolean isClosed;
   private volatile boolean isConnected;
 
   FailoverClient(
       List<Endpoint> controllers,
-      RpcClient rpc,
+      ControllerTransport transport,
       EventLoop loop,
       Consumer<ControllerChannel> onActivation) {
     this.controllers = List.copyOf(controllers);
-    this.rpc = rpc;
+    this.transport = transport;
     this.loop = loop;
     this.onActivation = onActivation;
     this.preferredController =
@@ -83,7 +82,8 @@ final class FailoverClient {
               OPERATION_TIMEOUT_MS,
               () ->
                   failOperation(
-                      operation, "no quorum of the controllers " + controllers + " answers"));
+                      operation,
+                      "no quorum of the controllers " + controllers + " answers: " + lastFailure));
       operation
           .result()
           .whenComplete((_, _) ->
@@ -166,23 +166,22 @@ final class FailoverClient {
             activateController(controller);
           }
         },
-        _ ->
-            loop.schedule(
-                PROBE_RETRY_DELAY_MS,
-                () -> {
-                  probedControllers.remove(controller);
-                  if (!isConnected) {
-                    probeController(controller);
-                  }
-                }));
+        failure -> {
+          lastFailure = String.valueOf(failure.getMessage());
+          loop.schedule(
+              PROBE_RETRY_DELAY_MS,
+              () -> {
+                probedControllers.remove(controller);
+                if (!isConnected) {
+                  probeController(controller);
+                }
+              });
+        });
   }
 
   private CompletableFuture<MetadataReply> sendProbe(Endpoint controller, boolean needsQuorum) {
-    return rpc.call(
-        controller,
-        MetadataProtocol.METHOD,
-        new MetadataRequest.Read(List.of(), needsQuorum),
-        PROBE_TIMEOUT_MS);
+    return transport.callController(
+        controller, new MetadataRequest.Read(List.of(), needsQuorum), PROBE_TIMEOUT_MS);
   }
 
   private void activateController(Endpoint controller) {
@@ -198,7 +197,11 @@ final class FailoverClient {
     closeActiveChannel();
     ControllerChannel channel =
         new ControllerChannel(
-            controller, rpc, loop, this::recordReply, () -> handleFailure(controller));
+            controller,
+            transport,
+            loop,
+            this::recordReply,
+            failure -> handleFailure(controller, failure));
     active = channel;
     unfinished.forEach(operation -> startAttempt(operation, channel));
     onActivation.accept(channel);
@@ -211,8 +214,9 @@ final class FailoverClient {
         Math.max(silenceTimeoutMs - TIMEOUT_DECAY_MS_PER_REPLY, MIN_SILENCE_TIMEOUT_MS);
   }
 
-  private void handleFailure(Endpoint controller) {
-    LOG.info("Lost the connection to the controller at {}", controller);
+  private void handleFailure(Endpoint controller, Throwable failure) {
+    lastFailure = String.valueOf(failure.getMessage());
+    LOG.info("Lost the controller at {}: {}", controller, lastFailure);
     closeActiveChannel();
     isConnected = false;
     loop.schedule(

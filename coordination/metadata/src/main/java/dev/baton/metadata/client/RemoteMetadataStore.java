@@ -10,6 +10,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +28,27 @@ public final class RemoteMetadataStore implements MetadataStore, Service {
   private final FailoverClient client;
 
   /** {@code controllers} are their internal ports. */
+  public RemoteMetadataStore(List<Endpoint> controllers, RpcClient rpc, MetadataWitness witness) {
+    client =
+        new FailoverClient(
+            controllers,
+            witness.wrapTransport(ControllerTransport.overRpc(rpc)),
+            loop,
+            poller::followChannel);
+    poller
+        .watchTable(Tables.SETTINGS)
+        .thenAccept(cache ->
+            cache.addListener(key -> cache.getValue(key).ifPresent(witness::applySettings)));
+  }
+
   public RemoteMetadataStore(List<Endpoint> controllers, RpcClient rpc) {
-    client = new FailoverClient(controllers, rpc, loop, poller::followChannel);
+    this(controllers, rpc, new MetadataWitness());
+  }
+
+  /** Returns a recent image, by way of the changes since {@code earlier}. Blocks. Needs level 2. */
+  public MetadataImage fetchImage(MetadataImage earlier) {
+    return earlier.fetchChanges(
+        request -> client.runOperation(channel -> channel.sendRequest(request)));
   }
 
   @Override

@@ -24,13 +24,17 @@ final class Transaction {
   private static final SecureRandom VERSIONS = new SecureRandom();
 
   private final Map<String, List<Change>> changesByPath;
-  private final long version = VERSIONS.nextLong(1, Long.MAX_VALUE);
+  private final long version = generateVersion();
   private int unansweredWriteCount;
 
   Transaction(List<Change> changes) {
     changesByPath =
         changes.stream()
             .collect(Collectors.groupingBy(change -> Page.getPath(change.table(), change.key())));
+  }
+
+  static long generateVersion() {
+    return VERSIONS.nextLong(1, Long.MAX_VALUE);
   }
 
   CompletableFuture<Long> commitOn(ControllerChannel channel) {

@@ -19,7 +19,7 @@ public final class MetadataProtocol {
 
   private MetadataProtocol() {}
 
-  private static <T> Codec<T> createCodec(Class<T> type) {
+  public static <T> Codec<T> createCodec(Class<T> type) {
     return new Codec<>(MetadataProtocol::encodeMessage, bytes -> Json.parse(MAPPER, bytes, type));
   }
 

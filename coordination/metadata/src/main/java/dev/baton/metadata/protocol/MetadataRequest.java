@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call to a controller. One that has no quorum holds the request for a while, and then fails it.
@@ -13,7 +14,9 @@ import java.util.Map;
   @JsonSubTypes.Type(value = MetadataRequest.Read.class, name = "read"),
   @JsonSubTypes.Type(value = MetadataRequest.ReadTable.class, name = "read_table"),
   @JsonSubTypes.Type(value = MetadataRequest.Write.class, name = "write"),
-  @JsonSubTypes.Type(value = MetadataRequest.Poll.class, name = "poll")
+  @JsonSubTypes.Type(value = MetadataRequest.Poll.class, name = "poll"),
+  @JsonSubTypes.Type(value = MetadataRequest.ReadImage.class, name = "read_image"),
+  @JsonSubTypes.Type(value = MetadataRequest.Checked.class, name = "checked")
 })
 public sealed interface MetadataRequest {
   /**
@@ -38,4 +41,27 @@ public sealed interface MetadataRequest {
     /** Precedes every state of a table, even the empty one. */
     public static final long INITIAL_ZXID = -1;
   }
+
+  /**
+   * Asks for the changes of all tables together. The untruncated reply completes a consistent
+   * image. Level 2.
+   */
+  record ReadImage(long afterZxid) implements MetadataRequest {
+    /** The key of the changes in the reply. */
+    public static final String ALL_TABLES = "*";
+  }
+
+  /**
+   * Asks to run {@code request} only if the metadata includes {@code seen}, and otherwise to fail
+   * with {@code ConflictException}. The reply has a lineage. Level 2.
+   *
+   * @param nodeName absent for a process that is not a node
+   * @param cached the process holds metadata in its memory
+   */
+  record Checked(
+      @Nullable String nodeName,
+      @Nullable SeenMetadata seen,
+      boolean cached,
+      MetadataRequest request)
+      implements MetadataRequest {}
 }

@@ -1,6 +1,11 @@
 package dev.baton.metadata.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,4 +16,38 @@ import org.jspecify.annotations.Nullable;
  * @param truncated more changes follow at once
  */
 public record TableChanges(
-    long zxid, List<StoredPage> pages, @Nullable Set<String> presentPaths, boolean truncated) {}
+    long zxid, List<StoredPage> pages, @Nullable Set<String> presentPaths, boolean truncated) {
+  /** A reply exceeds this only to include the rest of a transaction. */
+  private static final int TARGET_REPLY_BYTES = 1 << 20;
+
+  /**
+   * Returns the changes after {@code afterZxid}, oldest first.
+   *
+   * @param deletionZxid no page was deleted after this transaction
+   * @param completeZxid {@code pagesByPath} has every change up to this transaction
+   */
+  public static TableChanges collectChanges(
+      Map<String, StoredPage> pagesByPath, long afterZxid, long deletionZxid, long completeZxid) {
+    return new TableChanges(
+        Math.max(afterZxid, completeZxid),
+        pagesByPath.values().stream()
+            .filter(page -> page.zxid() > afterZxid)
+            .sorted(Comparator.comparingLong(StoredPage::zxid))
+            .toList(),
+        deletionZxid > afterZxid ? new HashSet<>(pagesByPath.keySet()) : null,
+        false);
+  }
+
+  public TableChanges truncateToReplySize() {
+    long byteCount = 0;
+    for (int count = 1; count < pages.size(); count++) {
+      StoredPage last = pages.get(count - 1);
+      byteCount += requireNonNull(last.data()).length;
+      if (byteCount >= TARGET_REPLY_BYTES
+          && last.zxid() < Math.min(pages.get(count).zxid(), zxid)) {
+        return new TableChanges(last.zxid(), pages.subList(0, count), presentPaths, true);
+      }
+    }
+    return this;
+  }
+}

@@ -25,7 +25,8 @@ class FailoverClientTest {
   private final List<Call> calls = new ArrayList<>();
   private final List<ControllerChannel> channels = new ArrayList<>();
   private final FailoverClient client =
-      new FailoverClient(CONTROLLERS, this::recordCall, loop, channels::add);
+      new FailoverClient(
+          CONTROLLERS, ControllerTransport.overRpc(this::recordCall), loop, channels::add);
 
   @Test
   void operationMovesFromSilentControllerToTheFirstWithAQuorum() {

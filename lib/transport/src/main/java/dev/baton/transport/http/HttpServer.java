@@ -7,8 +7,10 @@ import dev.baton.common.TlsFiles;
 import dev.baton.transport.Listener;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's client port, which serves HTTP/1.1, HTTP/2 and unary gRPC. */
@@ -39,6 +41,11 @@ public final class HttpServer implements HttpRouter, Service {
   public static HttpServer start(
       Endpoint bind, @Nullable TlsFiles tls, NetworkThreads threads, MemoryPool responses) {
     return new HttpServer(bind, tls, threads, HttpTimeouts.DEFAULT, responses.limitBytes());
+  }
+
+  /** Adds {@code problems} to each 503 that precedes {@link #markStarted}. */
+  public void setStartProblems(Supplier<List<String>> problems) {
+    routes.setStartProblems(problems);
   }
 
   /** Declares that all routes exist. Until then an unknown path gets 503 in place of 404. */

@@ -89,6 +89,7 @@ final class RouteTable {
 
   private volatile List<Route> routes = List.of();
   private volatile boolean isComplete;
+  private volatile Supplier<List<String>> startProblems = List::of;
 
   synchronized void addRoute(String method, String pathPattern, StreamingHandler handler) {
     routes =
@@ -96,6 +97,10 @@ final class RouteTable {
                 Stream.of(new Route(method, splitPath(pathPattern), handler)), routes.stream())
             .sorted(Comparator.comparingLong(Route::countPlaceholders))
             .toList();
+  }
+
+  void setStartProblems(Supplier<List<String>> problems) {
+    startProblems = problems;
   }
 
   void markComplete() {
@@ -132,7 +137,11 @@ final class RouteTable {
             .collect(Collectors.joining(", "));
     BatonException error;
     if (!hasAllRoutes) {
-      error = new BatonException(ErrorCode.UNAVAILABLE, "the node is starting");
+      error =
+          new BatonException(
+              ErrorCode.UNAVAILABLE,
+              Stream.concat(Stream.of("the node is starting"), startProblems.get().stream())
+                  .collect(Collectors.joining("; ")));
     } else if (allowed.isEmpty()) {
       error =
           new BatonException(

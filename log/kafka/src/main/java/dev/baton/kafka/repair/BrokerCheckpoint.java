@@ -1,7 +1,7 @@
 package dev.baton.kafka.repair;
 
+import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
-import dev.baton.engine.JsonFile;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.raft.LeaderAndEpoch;

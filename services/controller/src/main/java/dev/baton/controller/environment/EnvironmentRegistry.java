@@ -3,11 +3,10 @@ package dev.baton.controller.environment;
 import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
-import dev.baton.common.Polling;
 import dev.baton.common.Secrets;
-import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.PartitionLists;
 import dev.baton.metadata.Change;
@@ -20,6 +19,7 @@ import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,21 +35,16 @@ import java.util.stream.Stream;
 /**
  * Creates environments and manages their keys. Thread-safe and blocking.
  *
- * <p>IDs are dense, and each creation advances a counter by compare-and-set. A controller whose
- * cache has as many environments as the counter therefore knows every name that is in use.
+ * <p>Each creation advances the {@link EnvironmentCounter} by compare-and-set. A cache that was
+ * refreshed after the counter was read therefore has every name that can conflict with it.
  */
 public final class EnvironmentRegistry {
-  /** The number of environments, which is also the highest ID. */
-  record Counter(int environmentCount) {}
-
-  private static final Table<Counter> COUNTER =
-      new Table<>("environment-counter", Counter.class, 0);
   private static final int MAX_REQUEST_COUNT = 1_000;
   private static final int MAX_KEY_COUNT = 16;
-  private static final long CACHE_TIMEOUT_MS = 10_000;
 
   private final MetadataStore metadata;
 
+  private final FeatureGate features;
   private final int partitionCount;
   private final Consumer<Map<String, Long>> awaitPropagation;
   private final Map<String, Environment> environmentsByName = new ConcurrentHashMap<>();
@@ -60,15 +55,28 @@ public final class EnvironmentRegistry {
    * @param awaitPropagation blocks until the healthy nodes have the given entry versions
    */
   public EnvironmentRegistry(
-      MetadataStore metadata, int partitionCount, Consumer<Map<String, Long>> awaitPropagation) {
+      MetadataStore metadata,
+      FeatureGate features,
+      int partitionCount,
+      Consumer<Map<String, Long>> awaitPropagation) {
     this.metadata = metadata;
+    this.features = features;
     this.partitionCount = partitionCount;
     this.awaitPropagation = awaitPropagation;
     TableCache<Environment> cache = Futures.awaitResult(metadata.watchTable(Tables.ENVIRONMENTS));
-    cache.addListener(id ->
-        cache
-            .getValue(id)
-            .ifPresent(environment -> environmentsByName.put(environment.name(), environment)));
+    Map<String, Environment> indexedById = new HashMap<>();
+    cache.addListener(id -> {
+      Environment previous = indexedById.remove(id);
+      cache
+          .getValue(id)
+          .ifPresent(current -> {
+            indexedById.put(id, current);
+            environmentsByName.put(current.name(), current);
+          });
+      if (previous != null && !indexedById.containsKey(id)) {
+        environmentsByName.remove(previous.name(), previous);
+      }
+    });
   }
 
   /** Creates all of {@code requests} or none. */
@@ -152,13 +160,16 @@ public final class EnvironmentRegistry {
     List<Change> changes = new ArrayList<>();
     long version;
     synchronized (this) {
-      Versioned<Counter> counter = synchronizeCache();
+      Versioned<EnvironmentCounter> counter =
+          Futures.awaitResult(metadata.readEntry(EnvironmentCounter.TABLE, Tables.SINGLETON_KEY))
+              .orElse(new Versioned<>(EnvironmentCounter.INITIAL, Versioned.ABSENT));
+      synchronizeCache();
       int[] loads = new int[partitionCount];
       environmentsByName
           .values()
           .forEach(
               environment -> environment.partitions().forEach(partition -> loads[partition]++));
-      int id = counter.value().environmentCount();
+      int id = counter.value().computeNextId(features, System.currentTimeMillis()) - 1;
       for (EnvironmentRequest request : requests) {
         if (environmentsByName.containsKey(request.name())) {
           throw new ConflictException("name \"" + request.name() + "\" is in use");
@@ -179,7 +190,9 @@ public final class EnvironmentRegistry {
         views.add(EnvironmentView.of(environment, secrets));
         changes.add(Tables.ENVIRONMENTS.put(id, environment, Versioned.ABSENT));
       }
-      Change advanceCounter = COUNTER.put(Tables.SINGLETON_KEY, new Counter(id), counter.version());
+      Change advanceCounter =
+          EnvironmentCounter.TABLE.put(
+              Tables.SINGLETON_KEY, new EnvironmentCounter(id), counter.version());
       try {
         version =
             Futures.awaitResult(
@@ -223,7 +236,6 @@ public final class EnvironmentRegistry {
                   update.accept(keys);
                   return new Environment(environment.id(), name, environment.partitions(), keys);
                 }));
-    Polling.waitUntil(CACHE_TIMEOUT_MS, () -> updated.value().equals(environmentsByName.get(name)));
     awaitPropagation.accept(Map.of(entryKey, updated.version()));
     return updated.value();
   }
@@ -237,15 +249,7 @@ public final class EnvironmentRegistry {
     return Table.formatKey(environment.id());
   }
 
-  /** Reads the counter, and waits until the cache has every environment that it counts. */
-  private Versioned<Counter> synchronizeCache() {
-    Versioned<Counter> counter =
-        Futures.awaitResult(metadata.readEntry(COUNTER, Tables.SINGLETON_KEY))
-            .orElse(new Versioned<>(new Counter(0), Versioned.ABSENT));
-    if (!Polling.waitUntil(
-        CACHE_TIMEOUT_MS, () -> environmentsByName.size() >= counter.value().environmentCount())) {
-      throw new UnavailableException("this controller is still loading the environments");
-    }
-    return counter;
+  private void synchronizeCache() {
+    Futures.awaitResult(metadata.refreshCaches());
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.controller.zookeeper;
 
+import dev.baton.common.FatalErrors;
+import dev.baton.common.Futures;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
@@ -25,13 +27,18 @@ final class MetadataGateway implements Service {
 
   private final ThreadEventLoop loop = new ThreadEventLoop("metadata-gateway");
   private final Supplier<Optional<EmbeddedZooKeeper>> servingZooKeeper;
+  private final RefusedNodes refusedNodes;
   private final String secret;
   private final Queue<HeldRequest> heldRequests = new ArrayDeque<>();
   private @Nullable ZooKeeperSession session;
   private @Nullable RequestHandler handler;
 
   /** {@code servingZooKeeper} gives the server while it has a quorum. */
-  MetadataGateway(Supplier<Optional<EmbeddedZooKeeper>> servingZooKeeper, String secret) {
+  MetadataGateway(
+      Supplier<Optional<EmbeddedZooKeeper>> servingZooKeeper,
+      RefusedNodes refusedNodes,
+      String secret) {
+    this.refusedNodes = refusedNodes;
     this.servingZooKeeper = servingZooKeeper;
     this.secret = secret;
     loop.execute(this::openSession);
@@ -79,7 +86,18 @@ final class MetadataGateway implements Service {
           loop.schedule(RETRY_DELAY_MS, this::openSession);
         });
     PageStore.open(opened)
-        .thenAccept(store -> startServing(new RequestHandler(opened, store, loop)));
+        .thenCompose(store -> {
+          // The session has passed a barrier, so this is the tree that serves it.
+          LocalTree tree = new LocalTree(server.get().peer().getDatabase().getDataTree());
+          return LineageGuard.open(store, tree, refusedNodes)
+              .thenAccept(
+                  guard -> startServing(new RequestHandler(opened, store, tree, guard, loop)));
+        })
+        .whenComplete((_, failure) -> {
+          if (failure != null && !(Futures.unwrapCause(failure) instanceof UnavailableException)) {
+            FatalErrors.haltProcess(failure);
+          }
+        });
   }
 
   private void startServing(RequestHandler next) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class MetadataServer implements Service {
 
   private final Settings settings;
   private final MemberClient members;
+  private final RefusedNodes refusedNodes = new RefusedNodes();
   private final MetadataGateway gateway;
   private volatile @Nullable EmbeddedZooKeeper zooKeeper;
   private volatile @Nullable String damage;
@@ -57,7 +59,9 @@ public final class MetadataServer implements Service {
   private MetadataServer(Settings settings, HistoryTransport transport) {
     this.settings = settings;
     this.members = new MemberClient(settings.members().size(), settings.selfIndex(), transport);
-    this.gateway = new MetadataGateway(this::findServingZooKeeper, settings.credentials().secret());
+    this.gateway =
+        new MetadataGateway(
+            this::findServingZooKeeper, refusedNodes, settings.credentials().secret());
   }
 
   /** Starts the server in the background. */
@@ -99,13 +103,25 @@ public final class MetadataServer implements Service {
             "no metadata quorum" + findVotingRefusal().map(reason -> "; " + reason).orElse(""));
   }
 
-  /** Returns damage that has not been repaired yet. */
+  /** Returns why each node is refused that has seen other metadata than this server's. */
+  public List<String> listRefusedNodes() {
+    return refusedNodes.describeAll();
+  }
+
   public List<NodeCondition> listConditions() {
+    return Stream.concat(
+            findDamage().stream(),
+            listRefusedNodes().stream()
+                .map(reason -> new NodeCondition(NodeCondition.Kind.DAMAGE, reason)))
+        .toList();
+  }
+
+  private Optional<NodeCondition> findDamage() {
     EmbeddedZooKeeper running = zooKeeper;
     boolean isRepairing = running != null && !running.isVerified();
     NodeCondition.Kind kind = isRepairing ? NodeCondition.Kind.REPAIR : NodeCondition.Kind.DAMAGE;
     return (running == null || isRepairing ? Optional.ofNullable(damage) : running.findDamage())
-        .map(cause -> new NodeCondition(kind, cause)).stream().toList();
+        .map(cause -> new NodeCondition(kind, cause));
   }
 
   /** Serves {@link MetadataProtocol#METHOD}. Thread-safe and non-blocking. */

@@ -21,7 +21,7 @@ import org.apache.zookeeper.ZooDefs;
  * by the loop.
  */
 final class PageStore {
-  private static final String GENERATIONS_PATH = "/_generations";
+  static final String GENERATIONS_PATH = "/_generations";
 
   /** Enough that concurrent deletions rarely make each other retry. */
   private static final int GENERATION_COUNT = 1_024;

@@ -21,11 +21,20 @@ final class RequestHandler {
 
   private final ZooKeeperSession session;
   private final PageStore store;
+  private final LocalTree tree;
+  private final LineageGuard guard;
   private final EventLoop loop;
   private final Map<String, TableMirror> mirrors = new HashMap<>();
   private final Set<WaitingPoll> waitingPolls = new LinkedHashSet<>();
 
-  RequestHandler(ZooKeeperSession session, PageStore store, EventLoop loop) {
+  RequestHandler(
+      ZooKeeperSession session,
+      PageStore store,
+      LocalTree tree,
+      LineageGuard guard,
+      EventLoop loop) {
+    this.tree = tree;
+    this.guard = guard;
     this.session = session;
     this.store = store;
     this.loop = loop;
@@ -38,8 +47,18 @@ final class RequestHandler {
           store.readPages(read.paths(), read.linearizable()).thenApply(MetadataReply::ofPages);
       case MetadataRequest.ReadTable read ->
           store.readTable(read.table()).thenApply(MetadataReply::ofPages);
-      case MetadataRequest.Write write ->
-          store.writePages(write.writes()).thenApply(MetadataReply::ofWrite);
+      case MetadataRequest.Write write -> {
+        guard.requireWritable(write);
+        yield store.writePages(write.writes()).thenApply(MetadataReply::ofWrite);
+      }
+      case MetadataRequest.ReadImage read ->
+          CompletableFuture.supplyAsync(
+              () -> tree.readImage().answerRequest(read), Thread::startVirtualThread);
+      case MetadataRequest.Checked checked ->
+          guard
+              .checkRequest(checked)
+              .thenCompose(lineage ->
+                  handleRequest(checked.request()).thenApply(reply -> reply.withLineage(lineage)));
       case MetadataRequest.Poll poll ->
           awaitChange(poll.zxidsByTable()).thenCompose(_ -> readChanges(poll.zxidsByTable()));
     };

@@ -1,16 +1,11 @@
 package dev.baton.controller.zookeeper;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.protocol.TableChanges;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
@@ -21,9 +16,6 @@ import org.apache.zookeeper.Watcher;
  * transaction ID, and before any reply that shows their effect. Owned by the loop.
  */
 final class TableMirror {
-  /** A reply exceeds this only to include the rest of a transaction. */
-  private static final int TARGET_REPLY_BYTES = 1 << 20;
-
   private final PageStore store;
   private final Map<String, StoredPage> pages = new HashMap<>();
 
@@ -77,7 +69,8 @@ final class TableMirror {
             return readPages(paths);
           });
     }
-    return lastRead.thenApply(_ -> collectChangesAfter(zxid));
+    return lastRead.thenApply(_ ->
+        TableChanges.collectChanges(pages, zxid, deletionZxid, completeZxid).truncateToReplySize());
   }
 
   private void recordEvent(WatchedEvent event) {
@@ -99,24 +92,5 @@ final class TableMirror {
           completeZxid =
               unreadZxids.isEmpty() ? latestZxid : unreadZxids.firstEntry().getValue() - 1;
         });
-  }
-
-  private TableChanges collectChangesAfter(long zxid) {
-    Set<String> presentPaths = deletionZxid > zxid ? new HashSet<>(pages.keySet()) : null;
-    List<StoredPage> changed =
-        pages.values().stream()
-            .filter(page -> page.zxid() > zxid)
-            .sorted(Comparator.comparingLong(StoredPage::zxid))
-            .toList();
-    long byteCount = 0;
-    for (int count = 1; count < changed.size(); count++) {
-      StoredPage last = changed.get(count - 1);
-      byteCount += requireNonNull(last.data()).length;
-      if (byteCount >= TARGET_REPLY_BYTES
-          && last.zxid() < Math.min(changed.get(count).zxid(), completeZxid)) {
-        return new TableChanges(last.zxid(), changed.subList(0, count), presentPaths, true);
-      }
-    }
-    return new TableChanges(Math.max(zxid, completeZxid), changed, presentPaths, false);
   }
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.common.Versioned;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
@@ -28,6 +30,41 @@ class EnvironmentRegistryTest {
   private final FakeCluster cluster = new FakeCluster(8);
   private final List<Map<String, Long>> propagatedVersions = new CopyOnWriteArrayList<>();
   private final EnvironmentRegistry registry = createRegistry();
+  private int featureLevel = FeatureGate.INITIAL_LEVEL;
+
+  @Test
+  void idsLeaveTheDenseRangeAtLevelTwoAndSurviveDeletion() {
+    createEnvironment(registry, "deleted");
+    featureLevel = FeatureGate.SUPPORTED_LEVEL;
+    createEnvironment(registry, "kept");
+    long version =
+        cluster.metadata.readEntry(Tables.ENVIRONMENTS, 1).join().orElseThrow().version();
+    cluster.metadata.commit(List.of(Tables.ENVIRONMENTS.delete("1", version))).join();
+
+    createEnvironment(registry, "deleted");
+
+    assertThat(createRegistry().listEnvironments())
+        .map(EnvironmentView::name)
+        .containsExactly("kept", "deleted");
+    assertThat(cluster.metadata.watchTable(Tables.ENVIRONMENTS).join().listValues())
+        .allMatch(environment -> environment.id() > 3);
+  }
+
+  @Test
+  void oldCounterRepeatsNoId() {
+    long lostTimeMs = 1_800_000_000_000L;
+    int lostId = EnvironmentCounter.INITIAL.computeNextId(FeatureGate.ALL_ENABLED, lostTimeMs);
+
+    assertThat(
+            EnvironmentCounter.INITIAL.computeNextId(FeatureGate.ALL_ENABLED, lostTimeMs + 1_000))
+        .isGreaterThan(lostId);
+    assertThat(
+            EnvironmentCounter.skipLostIds(MetadataImage.EMPTY, lostTimeMs)
+                .readTable(EnvironmentCounter.TABLE)
+                .values())
+        .singleElement()
+        .matches(counter -> counter.highestId() > lostId + 100_000);
+  }
 
   @Test
   void choosesTheLeastLoadedPartitions() {
@@ -131,7 +168,8 @@ class EnvironmentRegistryTest {
   }
 
   private EnvironmentRegistry createRegistry() {
-    return new EnvironmentRegistry(cluster.metadata, 8, propagatedVersions::add);
+    return new EnvironmentRegistry(
+        cluster.metadata, () -> featureLevel, 8, propagatedVersions::add);
   }
 
   private static EnvironmentView createEnvironment(EnvironmentRegistry registry, String name) {

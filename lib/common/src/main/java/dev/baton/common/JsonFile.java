@@ -1,10 +1,5 @@
-package dev.baton.engine;
+package dev.baton.common;
 
-import dev.baton.common.CorruptDataException;
-import dev.baton.common.DurableFiles;
-import dev.baton.common.Json;
-import dev.baton.common.StoredFormat;
-import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +16,10 @@ public record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
   public Optional<T> readValue() {
     try {
       return Optional.of(
-          Json.parse(format.unwrapPayload(Files.readAllBytes(path), path.toString()), type));
+          Json.parseStored(
+              format.unwrapPayload(Files.readAllBytes(path), path.toString()),
+              type,
+              path.toString()));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException | CorruptDataException e) {

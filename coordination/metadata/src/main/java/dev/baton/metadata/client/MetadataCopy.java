@@ -1,0 +1,103 @@
+package dev.baton.metadata.client;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.PeriodicTask;
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.protocol.MetadataProtocol;
+import dev.baton.metadata.protocol.MetadataReply;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an image of all metadata on a query node's disk, a fraction of a second behind. A restore
+ * continues from it, because a backup lacks the segments and keys that came after it.
+ */
+public final class MetadataCopy implements Service {
+  /** Served from the stored image, also without controllers. */
+  public static final RpcMethod<MetadataRequest.ReadImage, MetadataReply> METHOD =
+      new RpcMethod<>(
+          "metadata.read-copy",
+          MetadataProtocol.createCodec(MetadataRequest.ReadImage.class),
+          MetadataProtocol.METHOD.replyCodec());
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
+  private static final long UPDATE_INTERVAL_MS = 200;
+
+  /** Writing all files again also replaces any that were damaged meanwhile. */
+  private static final long REWRITE_INTERVAL_MS = 600_000;
+
+  private final Path path;
+  private final RemoteMetadataStore store;
+  private final PeriodicTask task;
+  private volatile MetadataImage stored = MetadataImage.EMPTY;
+  private volatile @Nullable String fault;
+
+  // Owned by the task. It starts empty, because a restore invalidates the stored transaction IDs.
+  private MetadataImage fetched = MetadataImage.EMPTY;
+  private ImageDirectory directory;
+  private long nextRewriteMs;
+
+  public MetadataCopy(Path dataDirectory, RemoteMetadataStore store, FeatureGate features) {
+    this.store = store;
+    path = dataDirectory.resolve("metadata-copy");
+    directory = new ImageDirectory(path);
+    try {
+      stored = directory.readImage();
+    } catch (IOException | CorruptDataException e) {
+      fault = "the copy of the metadata in " + path + " is damaged: " + e.getMessage();
+      LOG.warn("Replacing it from the controllers: {}", fault);
+    }
+    task =
+        new PeriodicTask(
+            "metadata-copy",
+            UPDATE_INTERVAL_MS,
+            () -> features.isEnabled(Feature.BACKUP),
+            this::updateCopy);
+  }
+
+  public CompletableFuture<MetadataReply> answerRequest(MetadataRequest.ReadImage request) {
+    return CompletableFuture.completedFuture(stored.answerRequest(request));
+  }
+
+  /** Returns why the copy is not current although the controllers may be. */
+  public Optional<String> findFault() {
+    return Optional.ofNullable(fault);
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private void updateCopy() {
+    long previousZxid = fetched.zxid();
+    fetched = store.fetchImage(fetched);
+    long nowMs = ThreadEventLoop.readMonotonicMs();
+    if (fault != null || nowMs >= nextRewriteMs) {
+      directory = new ImageDirectory(path);
+      nextRewriteMs = nowMs + REWRITE_INTERVAL_MS;
+    } else if (fetched.zxid() == previousZxid) {
+      return;
+    }
+    try {
+      directory.writeImage(fetched);
+      stored = fetched;
+      fault = null;
+    } catch (IOException e) {
+      String message = "cannot update the copy of the metadata in " + path + ": " + e.getMessage();
+      fault = message;
+      throw new UnavailableException(message, e);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+# Damage to a controller's files
+
+## Problem
+
+ZooKeeper 3.9.6 takes a wrong end marker or a short read for the end of a log, and continues with the next file. Its check for gaps
+exempts a new epoch. So one flipped bit gave a controller whose last transaction ID was current and whose tree was not. Separately,
+every restarted controller waited for both others, so with one zone lost an ordinary restart ended the quorum.
+
+## Telling damage from a torn tail
+
+| Option | Verdict |
+| --- | --- |
+| Quarantine on ZooKeeper's digest mismatch | Not built. Healthy members log mismatches after a snapshot (`metadata.md`), a mismatch does not say which side is wrong, and it misses a lost end of the last log. |
+| Check that transaction IDs are consecutive | Kept, but it cannot see the lost end of an epoch. |
+| Record each epoch's last synced transaction, without an fsync | Not built. After a power loss the record lags, exactly when tails are ambiguous. |
+| The same with an fsync before the ack | Chosen. Each group commit writes one more sector. |
+
+The record also covers both epoch files, which have no checksum. A leader no longer synchronizes followers from its log, since it would pass a gap on.
+
+## Trusting one's own disk
+
+The record holds its own inode number and the time of its last write. A copy cannot match both the inode and its change time.
+That misses original files that return: a replaced disk, or a volume snapshot. So each member advances a stamp every second and gives it to its peers,
+and a member on a distrusted disk gives a new stamp to *both* before it votes. With one peer only, Spin finds a lost commit.
+
+What remains is a volume snapshot that was taken after the answering peer last heard from the member, while the third is down. The two then have
+exactly the state of a harmless restart, so no rule can refuse one and admit the other. Nodes refuse the result (`restore.md`).
+
+`controller_quorum.pml` has 2.2 million states, and each of its five broken variants fails.
+
+## Slow snapshots
+
+A new leader wrote and synced a snapshot before it accepted followers, who waited for only 2 s. Syncing later would still have left the
+serialization in the election. The snapshot adds nothing to the log, so it is skipped. The limit for a synchronization now doubles after each failure,
+and is a minute for a member that joins a working leader.
+
+## Wrong guesses
+
+- We expected a copy of a running controller's directory to be merely old. Its record can be newer than its log, so it counts as damaged.
+- Flight Recorder does not report `FileDescriptor.sync`, which ZooKeeper uses. Baton now syncs snapshots itself, where a test sees it.

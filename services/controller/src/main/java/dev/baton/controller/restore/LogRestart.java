@@ -1,0 +1,131 @@
+package dev.baton.controller.restore;
+
+import dev.baton.common.Futures;
+import dev.baton.common.Versioned;
+import dev.baton.controller.ClockNumbers;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.format.RecordState;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentAppender;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.client.MetadataImage;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Retention;
+import dev.baton.metadata.registry.Tables;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * Gives every partition a new log after a restore that discarded the old one. Its epochs and
+ * sequences follow the clock, so they lie above any that the lost log can have reached, and
+ * replicas report what is between as a gap.
+ */
+public final class LogRestart {
+  /** The routes to create. No node gets its placement before their segments exist. */
+  record Plan(List<Route> routes, List<Placement> placements) {}
+
+  private static final Table<Plan> TABLE = new Table<>("log-restart", Plan.class, 0);
+
+  /** The tables that describe the log or hold positions in it. */
+  private static final Pattern LOG_TABLE_NAMES =
+      Pattern.compile(
+          "routes|placements|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
+
+  /** More events than a partition can take in one second. */
+  private static final long SEQUENCES_PER_EPOCH = 1L << 22;
+
+  private LogRestart() {}
+
+  /** Returns {@code image} without its log, and with the plan for {@link #createSegments}. */
+  static MetadataImage discardLog(MetadataImage image, long wallClockMs) {
+    int dataPartitionCount = image.findSettings().orElseThrow().partitionCount();
+    Plan plan =
+        image
+            .readTable(TABLE)
+            .getOrDefault(
+                Tables.SINGLETON_KEY,
+                new Plan(
+                    List.copyOf(image.readTable(Tables.ROUTES).values()),
+                    List.copyOf(image.readTable(Tables.PLACEMENTS).values())));
+    Map<Integer, Checkpoint> starts = new TreeMap<>();
+    for (Route route : plan.routes()) {
+      int epoch = ClockNumbers.computeNext(route.nextEpoch(), wallClockMs);
+      // The jobs take sequence 0 of a system partition for an empty state.
+      long sequence = route.partition() < dataPartitionCount ? epoch * SEQUENCES_PER_EPOCH : 0;
+      starts.put(route.partition(), new Checkpoint(new Position(epoch, 0), sequence, 0));
+    }
+    return image
+        .filterTables(LOG_TABLE_NAMES.asMatchPredicate().negate())
+        .replaceTable(Tables.RETENTION, Map.of(Tables.SINGLETON_KEY, new Retention(starts)))
+        .replaceTable(TABLE, Map.of(Tables.SINGLETON_KEY, plan));
+  }
+
+  /** Blocks. */
+  public static boolean isPending(MetadataStore metadata) {
+    return Futures.awaitResult(metadata.readEntry(TABLE, Tables.SINGLETON_KEY)).isPresent();
+  }
+
+  /** Carries out a pending plan. Blocks, and may be repeated after a failure. */
+  public static void createSegments(MetadataStore metadata, SegmentStores stores) {
+    Versioned<Plan> plan =
+        Futures.awaitResult(metadata.readEntry(TABLE, Tables.SINGLETON_KEY)).orElse(null);
+    if (plan == null) {
+      return;
+    }
+    Retention retention =
+        Futures.awaitResult(metadata.readEntry(Tables.RETENTION, Tables.SINGLETON_KEY))
+            .orElseThrow()
+            .value();
+    Set<String> createdKeys = Futures.awaitResult(metadata.readTable(Tables.ROUTES)).keySet();
+    for (Route lost : plan.value().routes()) {
+      if (!createdKeys.contains(Table.formatKey(lost.partition()))) {
+        Route route = createRoute(stores, lost, retention.startOf(lost.partition()));
+        Futures.awaitResult(
+            metadata.commit(
+                List.of(Tables.ROUTES.put(route.partition(), route, Versioned.ABSENT))));
+      }
+    }
+    List<Change> changes = new ArrayList<>();
+    changes.add(TABLE.delete(Tables.SINGLETON_KEY, plan.version()));
+    plan.value()
+        .placements()
+        .forEach(placement ->
+            changes.add(Tables.PLACEMENTS.put(placement.partition(), placement, Versioned.ABSENT)));
+    Futures.awaitResult(metadata.commit(changes));
+  }
+
+  /** Writes a segment with one heartbeat at {@code start}, which an ordinary takeover continues. */
+  private static Route createRoute(SegmentStores stores, Route lost, Checkpoint start) {
+    Segment previous = lost.currentSegment();
+    SegmentId id =
+        new SegmentId(lost.partition(), start.position().epoch(), new SecureRandom().nextLong());
+    SegmentAppender appender =
+        Futures.awaitResult(
+            stores.getStore(previous.logCluster()).thenCompose(store -> store.createSegment(id)));
+    RecordState state =
+        new RecordState(
+            start.sequence(), start.checksum(), 0, 0, System.currentTimeMillis(), start.position());
+    for (LogRecord record :
+        List.of(new LogRecord.Header(id), new LogRecord.Group(state, List.of(), List.of()))) {
+      Futures.awaitResult(appender.appendRecord(RecordCodec.encodeRecord(record)));
+    }
+    Futures.awaitResult(appender.closeSegment());
+    return new Route(
+        id.partition(),
+        id.epoch() + 1,
+        List.of(Segment.ofOpen(id, previous.logCluster(), previous.writer())));
+  }
+}

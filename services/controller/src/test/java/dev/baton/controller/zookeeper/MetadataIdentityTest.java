@@ -1,0 +1,185 @@
+package dev.baton.controller.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.Conditions;
+import dev.baton.common.Versioned;
+import dev.baton.controller.restore.ImageImport;
+import dev.baton.log.route.Route;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.client.ImageDirectory;
+import dev.baton.metadata.client.MetadataImage;
+import dev.baton.metadata.client.MetadataWitness;
+import dev.baton.metadata.client.RemoteMetadataStore;
+import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.protocol.PageVersion;
+import dev.baton.metadata.protocol.PageWrite;
+import dev.baton.metadata.protocol.SeenMetadata;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.rpc.NettyRpcClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What clients do when all controllers come back with other metadata, on real servers. */
+class MetadataIdentityTest {
+  private static final Table<String> TABLE = new Table<>("values", String.class, 0);
+
+  private final List<RemoteMetadataStore> stores = new ArrayList<>();
+  private final MetadataWitness witness = new MetadataWitness("query-1", null);
+  private TestEnsemble ensemble;
+  private NettyRpcClient rpc;
+  private RemoteMetadataStore store;
+
+  @BeforeEach
+  void startEnsemble(@TempDir Path directory) throws IOException {
+    ensemble = new TestEnsemble(directory);
+    rpc = ensemble.createRpcClient(TestEnsemble.CREDENTIALS);
+    store = openStore(witness);
+    store.watchTable(TABLE).join();
+    store
+        .updateEntry(
+            Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> new ClusterSettings("id", 1, 1, "blue"))
+        .join();
+    Conditions.waitUntil(
+        "the witness has a lineage", TestEnsemble.TIMEOUT, () -> witness.findSeen().isPresent());
+  }
+
+  @AfterEach
+  void stopEnsemble() {
+    stores.forEach(RemoteMetadataStore::close);
+    rpc.close();
+    ensemble.close();
+  }
+
+  @Test
+  void refusesOldDisksUntilTheLatestReturn() throws IOException {
+    stopServers();
+    for (int index = 0; index < 3; index++) {
+      ensemble.copyDisk(index, "old");
+    }
+    startServers("disk");
+    putValue("new");
+
+    stopServers();
+    startServers("old");
+
+    assertThat(waitForRefusal(witness)).contains("older than what node query-1 has seen");
+    MetadataWitness restarted = new MetadataWitness("query-2", witness.findSeen().orElseThrow());
+    openStore(restarted);
+    assertThat(waitForRefusal(restarted)).contains("older");
+    Conditions.waitUntil(
+        "server 0 has refused",
+        TestEnsemble.TIMEOUT,
+        () -> !ensemble.getServer(0).listRefusedNodes().isEmpty());
+    PageWrite write =
+        new PageWrite("/values/key-b", new PageVersion(PageVersion.ABSENT, 0), new byte[1]);
+    assertThatThrownBy(() -> ensemble.sendRequest(0, new MetadataRequest.Write(List.of(write))))
+        .hasMessageContaining("older");
+    assertThat(store.watchTable(TABLE).join().listValues()).containsExactly("new");
+
+    stopServers();
+    startServers("disk");
+    putValue("newer");
+  }
+
+  @Test
+  void refusesHistoryThatLacksTheEndOfAnEpoch() {
+    LineageHistory first = LineageHistory.createOrigin().withEpoch(1, 0);
+    SeenMetadata seen = new SeenMetadata(first.toLineage(), 20, 0);
+
+    assertThat(first.withEpoch(2, 20).findMismatch(seen, true)).isEmpty();
+    assertThat(first.withEpoch(2, 19).withEpoch(3, 99).findMismatch(seen, true))
+        .contains(LineageHistory.Mismatch.OUTDATED);
+  }
+
+  @Test
+  void refusesEmptyDisksAndAcceptsRestoreAfterRestart(@TempDir Path directory) throws IOException {
+    ImageDirectory files = new ImageDirectory(directory);
+    long version = store.updateEntry(TABLE, "deleted", _ -> "value").join().version();
+    byte[] noise = new byte[700_000];
+    new Random(1).nextBytes(noise);
+    for (int index = 0; index < 4; index++) {
+      store.updateEntry(TABLE, "large" + index, _ -> HexFormat.of().formatHex(noise)).join();
+    }
+    MetadataImage image = store.fetchImage(MetadataImage.EMPTY);
+    files.writeImage(image);
+    store.commit(List.of(TABLE.delete("deleted", version))).join();
+    putValue("copied");
+    files.writeImage(store.fetchImage(image));
+    Map<String, Versioned<String>> expected = store.readTable(TABLE).join();
+    SeenMetadata seenInImage = witness.findSeen().orElseThrow();
+    store
+        .commit(List.of(Tables.ROUTES.put(0, new Route(0, 1, List.of()), Versioned.ABSENT)))
+        .join();
+    store.readTable(Tables.ROUTES).join();
+
+    stopServers();
+    startServers("empty");
+    assertThat(waitForRefusal(witness)).contains("empty or belongs to another cluster");
+    new ImageImport(ensemble.getServer(0)).importImage(files.readImage(), false);
+
+    assertThat(openStore(new MetadataWitness("query-2", seenInImage)).readTable(TABLE).join())
+        .isEqualTo(expected);
+    Conditions.waitUntil(
+        "the node that saw the lost route refuses",
+        TestEnsemble.TIMEOUT,
+        () -> waitForRefusal(witness).contains("lacks routes or keys"));
+  }
+
+  @Test
+  void refreshedCacheHasAnotherClientsCommit() {
+    RemoteMetadataStore other = openStore(new MetadataWitness());
+    for (int index = 0; index < 10; index++) {
+      String value = "value" + index;
+      other.updateEntry(TABLE, "a", _ -> value).join();
+      store.refreshCaches().join();
+      assertThat(store.watchTable(TABLE).join().getValue("a")).contains(value);
+    }
+  }
+
+  private void putValue(String value) {
+    Conditions.waitUntil(
+        "the value is stored and seen",
+        TestEnsemble.TIMEOUT,
+        () ->
+            store
+                .updateEntry(TABLE, "a", _ -> value)
+                .thenCompose(_ -> store.refreshCaches())
+                .handle((_, failure) -> failure == null)
+                .join());
+  }
+
+  private static String waitForRefusal(MetadataWitness refusing) {
+    Conditions.waitUntil(
+        "the metadata is refused", TestEnsemble.TIMEOUT, () -> refusing.findRefusal().isPresent());
+    return refusing.findRefusal().orElseThrow();
+  }
+
+  private RemoteMetadataStore openStore(MetadataWitness storeWitness) {
+    stores.add(new RemoteMetadataStore(ensemble.listEndpoints(), rpc, storeWitness));
+    return stores.getLast();
+  }
+
+  private void stopServers() {
+    IntStream.range(0, 3).forEach(ensemble::stopServer);
+  }
+
+  private void startServers(String diskName) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      ensemble.startServer(index, diskName);
+    }
+    ensemble.waitUntilServing();
+  }
+}
