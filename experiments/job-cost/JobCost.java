@@ -51,6 +51,7 @@ public class JobCost {
     int roundCount = 2 * Integer.parseInt(arguments[2]);
     WorkloadModel model = new WorkloadModel(Workload.parseName(arguments[0]), seed);
     List<List<Batch>> batches = generateBatches(model, seed);
+    // The state stays at version 1, whose fold includes the evaluations.
     JobState state = new JobState(JobState.Snapshot.EMPTY);
     state.applyRecord(new JobRecord.Tick(START_MS, 0, List.of()), START_MS);
     state.applyRecord(new JobRecord.RuleChanges(createGroups(model)), START_MS);

@@ -203,10 +203,15 @@ final class Roles {
         new ReplicaSettings(
             TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());
     ReplicaHost replicas = trackService(ReplicaHost.start(node, openLog(), settings));
-    trackService(QueryService.start(node, authenticator, replicas));
+    QueryService queries = trackService(QueryService.start(node, authenticator, replicas));
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
     WebConsole.addCustomerRoutes(node.http());
-    trackService(RuleApi.start(node, authenticator, new JobSettings(topology.webhookAllow())));
+    trackService(
+        RuleApi.start(
+            node,
+            authenticator,
+            new JobSettings(topology.webhookAllow()),
+            queries.createRuleTrial()::checkRule));
   }
 
   private void startJobNode() {

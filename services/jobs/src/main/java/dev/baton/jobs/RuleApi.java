@@ -1,7 +1,9 @@
 package dev.baton.jobs;
 
 import dev.baton.common.Service;
+import dev.baton.jobs.api.RuleChecker;
 import dev.baton.jobs.api.RuleResource;
+import dev.baton.jobs.api.RuleValidator;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.SloSpec;
@@ -17,14 +19,17 @@ public final class RuleApi {
 
   /** Adds the routes, after the metadata has loaded. */
   public static Service start(
-      NodeContext node, KeyAuthenticator authenticator, JobSettings settings) {
-    AddressGuard addressGuard =
-        new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName);
+      NodeContext node, KeyAuthenticator authenticator, JobSettings settings, RuleChecker checker) {
+    RuleValidator validator =
+        new RuleValidator(
+            node.cluster().watchFeatures(),
+            new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName),
+            checker);
     DeletionIndex deletions =
         new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});
-    new RuleResource(TriggerSpec.class, node.cluster(), authenticator, addressGuard, deletions)
+    new RuleResource(TriggerSpec.class, node.cluster(), authenticator, validator, deletions)
         .addRoutes(node.http(), "/1/triggers");
-    new RuleResource(SloSpec.class, node.cluster(), authenticator, addressGuard, deletions)
+    new RuleResource(SloSpec.class, node.cluster(), authenticator, validator, deletions)
         .addRoutes(node.http(), "/1/slos");
     return deletions;
   }

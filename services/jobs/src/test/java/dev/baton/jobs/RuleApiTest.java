@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.Conditions;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
@@ -32,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +62,7 @@ class RuleApiTest {
   private final InMemoryPartitionedLog log = new InMemoryPartitionedLog();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<String> checkedColumns = new CopyOnWriteArrayList<>();
   private TestNodes nodes;
   private Service jobs;
   private NodeContext jobNode;
@@ -87,7 +90,11 @@ class RuleApiTest {
     }
     nodes = new TestNodes(metadata, directory);
     NodeContext queryNode = nodes.startNode("query-1", Role.QUERY, "a");
-    RuleApi.start(queryNode, new KeyAuthenticator(queryNode), new JobSettings(List.of()));
+    RuleApi.start(
+        queryNode,
+        new KeyAuthenticator(queryNode),
+        new JobSettings(List.of()),
+        (_, _, _, _, _, columns) -> checkedColumns.addAll(columns));
     url = queryNode.self().url();
     jobNode = nodes.startNode("job-1", Role.JOB, "a");
     jobs = JobService.start(jobNode, log, new JobSettings(List.of()));
@@ -158,8 +165,8 @@ class RuleApiTest {
     Map.of(
             TRIGGER.replace("\"frequency\": 1", "\"frequency\": 0"),
             "frequency 0 must be from 1",
-            TRIGGER.replace("\"time_range\"", "\"breakdowns\""),
-            "query.breakdowns: unsupported field",
+            TRIGGER.replace("\"time_range\"", "\"granularity\""),
+            "query.granularity: unsupported field",
             TRIGGER.replace("\"COUNT\"", "\"HEATMAP\", \"column\": \"a\""),
             "HEATMAP",
             TRIGGER.replace("\">\"", "\"contains\""),
@@ -178,6 +185,26 @@ class RuleApiTest {
     assertThat(sendRequest("POST", "/1/slos/api", SLO.replace("500000", "1000001"), 400).toString())
         .contains("target_per_million 1000001");
     assertThat(metadata.readTable(RuleGroup.TABLE).join()).isEmpty();
+  }
+
+  @Test
+  void groupedTriggerNeedsFinalizedUpgradeAndListsItsGroups() {
+    setFeatureLevel(FeatureGate.INITIAL_LEVEL);
+    String body =
+        TRIGGER.replace(
+            "\"time_range\"", "\"breakdowns\": [\"status\", \"absent\"], \"time_range\"");
+    assertThat(sendRequest("POST", "/1/triggers/api", body, 409).toString())
+        .contains("feature level 2");
+    sendRequest("POST", "/1/slos/api", SLO.replace("\"<\"", "\"matches\""), 409);
+    setFeatureLevel(FeatureGate.SUPPORTED_LEVEL);
+    String trigger = createRule("/1/triggers/api", body);
+    assertThat(checkedColumns).contains("absent");
+    waitForField(trigger, "state", "no_data");
+    sendEvents(1, 500, 503, 503);
+    waitForField(trigger, "state", "firing");
+    JsonNode status = sendRequest("GET", trigger, "", 200);
+    assertThat(status.get("triggered_groups")).hasToString("[{\"status\":503,\"absent\":null}]");
+    sendRequest("PUT", trigger, status.toString(), 200);
   }
 
   @Test
@@ -239,6 +266,15 @@ class RuleApiTest {
     assertThat(sendRequest("POST", "/1/triggers/api", body, 400).toString())
         .contains("limit of 3072 KiB");
     createRule("/1/triggers/api", TRIGGER);
+  }
+
+  private void setFeatureLevel(int level) {
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            settings -> settings.orElseThrow().withFeatureLevel(level))
+        .join();
   }
 
   private void sendEvents(int environmentId, int... statuses) {

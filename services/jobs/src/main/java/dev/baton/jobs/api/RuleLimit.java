@@ -18,8 +18,8 @@ record RuleLimit(long maxCost, String description, ToLongFunction<Rule> cost) {
               "3072 KiB",
               rule ->
                   (long) Json.toBytes(rule).length
-                      + rule.spec().toMeasurement(rule.dataset()).estimateSketchBytes()),
-          new RuleLimit(16_384, "16384 filters", RuleCosts::countFilters),
+                      + (rule.spec().toMeasurement(rule.dataset()).hasSketch() ? 16 << 10 : 0)),
+          new RuleLimit(16_384, "16384 filters", RuleCosts::countWeightedFilters),
           new RuleLimit(
               8_192L * 3_600,
               "8192 weighted evaluations per second",

@@ -5,12 +5,12 @@ import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
-import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
@@ -37,7 +37,7 @@ public final class RuleResource {
 
   private final Class<? extends RuleSpec> specType;
   private final KeyAuthenticator authenticator;
-  private final AddressGuard addressGuard;
+  private final RuleValidator validator;
   private final RuleStore store;
   private final RuleStatusClient statusClient;
 
@@ -45,11 +45,11 @@ public final class RuleResource {
       Class<? extends RuleSpec> specType,
       ClusterAccess cluster,
       KeyAuthenticator authenticator,
-      AddressGuard addressGuard,
+      RuleValidator validator,
       DeletionIndex deletions) {
     this.specType = specType;
     this.authenticator = authenticator;
-    this.addressGuard = addressGuard;
+    this.validator = validator;
     store = new RuleStore(cluster.metadata(), deletions);
     statusClient = new RuleStatusClient(cluster);
   }
@@ -71,7 +71,11 @@ public final class RuleResource {
   }
 
   private HttpResponse createRule(Environment environment, HttpRequest request) {
-    Rule rule = store.createRule(environment, request.pathParameter("dataset"), parseSpec(request));
+    Rule rule =
+        store.createRule(
+            environment,
+            request.pathParameter("dataset"),
+            parseSpec(environment, request.pathParameter("dataset"), request));
     return HttpResponse.ofJson(200, describeRule(RuleStatus.createPending(rule)));
   }
 
@@ -105,7 +109,9 @@ public final class RuleResource {
 
   private HttpResponse replaceRule(Environment environment, HttpRequest request) {
     Rule previous = requireRule(environment, request);
-    Rule rule = store.replaceRule(environment, previous.id(), parseSpec(request));
+    Rule rule =
+        store.replaceRule(
+            environment, previous.id(), parseSpec(environment, previous.dataset(), request));
     return HttpResponse.ofJson(
         statusClient.awaitRevision(environment.id(), rule.id(), rule.revision()) ? 200 : 202,
         describeDefinition(rule));
@@ -124,11 +130,9 @@ public final class RuleResource {
     return request.pathParameter("id").toLowerCase(Locale.ROOT);
   }
 
-  private RuleSpec parseSpec(HttpRequest request) {
+  private RuleSpec parseSpec(Environment environment, String dataset, HttpRequest request) {
     RuleSpec spec = Json.parse(request.body(), specType);
-    spec.listAlerts()
-        .forEach(alert ->
-            alert.recipients().forEach(recipient -> addressGuard.checkTarget(recipient.target())));
+    validator.validateRule(environment, dataset, spec);
     return spec;
   }
 
@@ -182,8 +186,20 @@ public final class RuleResource {
             .putPOJO("state", status.computeState())
             .put("active", status.active());
     switch (status.rule().spec()) {
-      case TriggerSpec _ ->
-          view.put("matched_count", status.eventCount()).put("triggered", status.isTriggered(0));
+      case TriggerSpec trigger -> {
+        view.put("matched_count", status.eventCount()).put("triggered", status.isTriggered(0));
+        RuleStatus.Detail detail = status.detail();
+        if (detail != null && detail.problem() != null) {
+          view.put("problem", detail.problem());
+        }
+        if (trigger.query().breakdowns() != null) {
+          view.putPOJO(
+              "triggered_groups",
+              detail == null
+                  ? List.of()
+                  : detail.triggeredGroups().stream().map(Incident.Group::toJson).toList());
+        }
+      }
       case SloSpec slo -> {
         view.put("total_count", status.eventCount())
             .put("good_count", status.goodCount())

@@ -1,5 +1,6 @@
 package dev.baton.jobs.delivery;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.common.Json;
 import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.Notification;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The URL and the JSON body with which a notification is posted. */
@@ -24,6 +26,7 @@ record NotificationRequest(URI url, byte[] body) {
       String ruleId,
       String environment,
       String dataset,
+      @Nullable ObjectNode group,
       String condition,
       Number value,
       String startsAt,
@@ -50,6 +53,7 @@ record NotificationRequest(URI url, byte[] body) {
                       source.ruleId(),
                       source.environment(),
                       source.dataset(),
+                      source.group() == null ? null : source.group().toJson(),
                       incident.condition(),
                       incident.value(),
                       startsAt,
@@ -83,17 +87,28 @@ record NotificationRequest(URI url, byte[] body) {
   private static byte[] formatAlerts(Incident incident, String startsAt, String endsAt) {
     Incident.Source source = incident.source();
     Map<String, String> labels =
-        Map.of(
-            "alertname",
-            source.ruleName(),
-            "environment",
-            source.environment(),
-            "dataset",
-            source.dataset(),
-            "rule_id",
-            source.ruleId(),
-            "alert_index",
-            Integer.toString(source.alertIndex()));
+        new TreeMap<>(
+            Map.of(
+                "alertname",
+                source.ruleName(),
+                "environment",
+                source.environment(),
+                "dataset",
+                source.dataset(),
+                "rule_id",
+                source.ruleId(),
+                "alert_index",
+                Integer.toString(source.alertIndex())));
+    if (source.group() != null) {
+      // The label "group" identifies the alert. The others are for routing, and may collide.
+      ObjectNode values = source.group().toJson();
+      labels.put("group", values.toString());
+      values
+          .properties()
+          .forEach(entry ->
+              labels.put(
+                  "group_" + entry.getKey().replaceAll("\\W", "_"), entry.getValue().asText()));
+    }
     Map<String, String> annotations =
         Map.of("summary", incident.condition(), "value", incident.value().toString());
     return Json.toBytes(

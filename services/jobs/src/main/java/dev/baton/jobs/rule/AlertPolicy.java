@@ -25,6 +25,6 @@ public record AlertPolicy(
      * @param isPartial the window starts before the rule was active
      */
     Optional<Number> findViolation(
-        PartialAggregate window, PartialAggregate period, boolean isPartial);
+        PartialAggregate window, String groupKey, PartialAggregate period, boolean isPartial);
   }
 }

@@ -2,7 +2,6 @@ package dev.baton.jobs.rule;
 
 import dev.baton.block.Block;
 import dev.baton.block.Column;
-import dev.baton.scan.Aggregate;
 import dev.baton.scan.RowSelection;
 import java.util.BitSet;
 import java.util.List;
@@ -55,9 +54,8 @@ final class BlockScan {
     return scratch.sumSampleRates(block);
   }
 
-  void addRowsTo(Aggregate aggregate) {
-    scratch.selectRows(block, selected);
-    aggregate.addRows(block, scratch);
+  void addRowsTo(Aggregation aggregation) {
+    aggregation.addRows(block, selected, scratch);
   }
 
   private BitSet getMatches(int conditionIndex) {

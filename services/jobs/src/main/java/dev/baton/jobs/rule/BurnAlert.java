@@ -64,7 +64,7 @@ public record BurnAlert(
         rangeSeconds,
         slo.frequency(),
         recipients,
-        (window, period, _) -> {
+        (window, _, period, _) -> {
           double forecast =
               slo.computeBudgetRemaining(period)
                   - slo.computeBudgetSpent(window, period) * forecastSeconds / rangeSeconds;
@@ -78,7 +78,7 @@ public record BurnAlert(
         minutes * 60,
         slo.frequency(),
         recipients,
-        (window, period, _) -> {
+        (window, _, period, _) -> {
           double spentPerMillion = slo.computeBudgetSpent(window, period) * SloSpec.MILLION;
           return spentPerMillion >= thresholdPerMillion
               ? Optional.of(spentPerMillion)

@@ -4,7 +4,9 @@ import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,34 +14,65 @@ import org.jspecify.annotations.Nullable;
  * The part of a rule that workers compute. A rule keeps its counts while this stays equal.
  *
  * @param goodFilters an SLO's condition on the selected events
- * @param calculation a trigger's aggregate of the selected events, unless their count suffices
+ * @param calculations a trigger's aggregates of the selected events; empty if their count suffices
+ * @param breakdowns the fields by which those are grouped
  */
 public record Measurement(
-    Selection selection, @Nullable List<Filter> goodFilters, @Nullable Calculation calculation) {
+    Selection selection,
+    @Nullable List<Filter> goodFilters,
+    List<Calculation> calculations,
+    List<String> breakdowns) {
+  private static final int MAX_SKETCH_BYTES = 16 << 10;
+  private static final int MAX_GROUPS_BYTES = 48 << 10;
+  private static final int MAX_SKETCH_GROUPS_BYTES = 144 << 10;
+
   /** The events that a rule counts. */
   public record Selection(String dataset, List<Filter> filters, FilterCombination combination) {}
 
   /** Returns whether a tally takes kilobytes, as opposed to a few numbers. */
   public boolean hasSketch() {
-    return calculation != null
-        && (calculation.op() == CalculationOperator.COUNT_DISTINCT
-            || calculation.op().permille() > 0);
+    return estimateSketchBytes() > 0;
   }
 
-  /** Returns the largest encoded size of a tally's sketch, or 0 if it has none. */
+  /** Returns the largest encoded size of a tally's sketches or groups, or 0 if it has neither. */
   public int estimateSketchBytes() {
-    return hasSketch() ? 16 << 10 : 0;
+    int sketchBytes = 0;
+    for (Calculation calculation : calculations) {
+      if (calculation.op() == CalculationOperator.COUNT_DISTINCT
+          || calculation.op().permille() > 0) {
+        sketchBytes += MAX_SKETCH_BYTES;
+      }
+    }
+    if (breakdowns.isEmpty()) {
+      return sketchBytes;
+    }
+    return sketchBytes == 0 ? MAX_GROUPS_BYTES : MAX_SKETCH_GROUPS_BYTES;
+  }
+
+  public Stream<Filter> streamFilters() {
+    return Stream.concat(
+            Stream.of(selection.filters(), goodFilters == null ? List.<Filter>of() : goodFilters),
+            calculations.stream().map(Calculation::listFilters))
+        .flatMap(List::stream);
+  }
+
+  /** Returns every field that it reads. */
+  public List<String> listColumns() {
+    List<String> columns = new ArrayList<>(breakdowns);
+    streamFilters().map(Filter::column).forEach(columns::add);
+    calculations.stream().map(Calculation::column).filter(Objects::nonNull).forEach(columns::add);
+    return columns;
   }
 
   /** Returns about the nanoseconds for one event that passes every filter. */
   long estimateRowCost() {
     long filterCost =
-        streamFilters().mapToLong(filter -> filter.op().isComparison() ? 2 : 32).sum();
-    return filterCost + (hasSketch() ? 32 : calculation == null ? 1 : 4);
-  }
-
-  public Stream<Filter> streamFilters() {
-    return Stream.concat(
-        selection.filters().stream(), goodFilters == null ? Stream.empty() : goodFilters.stream());
+        streamFilters()
+            .mapToLong(filter -> filter.isExtended() ? 512 : filter.op().isComparison() ? 2 : 32)
+            .sum();
+    return 1
+        + filterCost
+        + (hasSketch() ? 32L : 4L) * calculations.size()
+        + 256L * breakdowns.size();
   }
 }

@@ -134,7 +134,7 @@ public final class MeasurementPlan {
     PartialAggregate tally = tallies[step.index()];
     long previousBytes = tally == null ? 0 : tally.estimateBytes();
     if (tally == null) {
-      tally = new PartialAggregate(step.measurement());
+      tally = PartialAggregate.createForEvents(step.measurement());
       tallies[step.index()] = tally;
     }
     tally.addEvents(scan);

@@ -2,19 +2,41 @@ package dev.baton.jobs.rule;
 
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The mergeable result of one {@link Measurement} over some events. Not thread-safe. */
 public final class PartialAggregate {
-  private final @Nullable Aggregate aggregate;
+  private final @Nullable Aggregation aggregate;
   private long eventCount;
   private long goodCount;
   private long eventWeight;
   private long goodWeight;
 
+  /** Creates one that only merges tallies, and so need not compile its calculations' filters. */
   public PartialAggregate(Measurement measurement) {
-    Calculation calculation = measurement.calculation();
-    aggregate = calculation == null ? null : new Aggregate(calculation);
+    this(
+        measurement,
+        measurement.calculations().isEmpty()
+            ? List.of()
+            : measurement.calculations().stream()
+                .map(calculation -> new Calculation(calculation.op(), calculation.column()))
+                .toList());
+  }
+
+  private PartialAggregate(Measurement measurement, List<Calculation> calculations) {
+    if (calculations.isEmpty()) {
+      aggregate = null;
+    } else if (calculations.size() == 1 && measurement.breakdowns().isEmpty()) {
+      aggregate = new SingleAggregation(new Aggregate(calculations.getFirst()));
+    } else {
+      aggregate = new GroupedAggregation(measurement, calculations);
+    }
+  }
+
+  static PartialAggregate createForEvents(Measurement measurement) {
+    return new PartialAggregate(measurement, measurement.calculations());
   }
 
   public long eventCount() {
@@ -34,9 +56,28 @@ public final class PartialAggregate {
     return eventWeight - goodWeight;
   }
 
-  /** Returns the value of a trigger's calculation, or null if no event has its column. */
-  @Nullable Number getValue() {
-    return aggregate == null ? Long.valueOf(eventWeight) : aggregate.getValue();
+  /** Returns the {@link GroupKeys keys} of the groups. */
+  public Set<String> listKeys() {
+    return aggregate == null ? Set.of(GroupKeys.UNGROUPED) : aggregate.listKeys();
+  }
+
+  /** Returns false if a limit may have dropped events of the group. */
+  public boolean isComplete(String key) {
+    return aggregate == null || aggregate.isComplete(key);
+  }
+
+  /**
+   * Returns the value of a trigger's calculation, or null if no event of the group has its column.
+   */
+  public @Nullable Number getValue(String key, int calculationIndex) {
+    return aggregate == null
+        ? Long.valueOf(eventWeight)
+        : aggregate.getValue(key, calculationIndex);
+  }
+
+  /** Returns why some values are missing, in words for the rule's owner. */
+  public @Nullable String getProblem() {
+    return aggregate == null ? null : aggregate.getProblem();
   }
 
   void addEvents(BlockScan scan) {
@@ -44,7 +85,6 @@ public final class PartialAggregate {
     eventWeight += scan.sumSampleRates();
     if (aggregate != null) {
       scan.addRowsTo(aggregate);
-      aggregate.trimState();
     }
   }
 
@@ -72,9 +112,7 @@ public final class PartialAggregate {
 
   /** Encodes the result, within {@link Measurement#estimateSketchBytes()}. */
   public Tally toTally() {
-    if (aggregate != null) {
-      aggregate.trimState();
-    }
+
     return new Tally(
         eventCount,
         goodCount,
@@ -84,6 +122,6 @@ public final class PartialAggregate {
   }
 
   long estimateBytes() {
-    return 64 + (aggregate == null ? 0 : Math.min(eventCount * 512, 16 << 10));
+    return 64 + (aggregate == null ? 0 : aggregate.estimateBytes());
   }
 }

@@ -64,7 +64,10 @@ public record SloSpec(
   @Override
   public Measurement toMeasurement(String dataset) {
     return new Measurement(
-        new Measurement.Selection(dataset, filters, filterCombination), goodFilters, null);
+        new Measurement.Selection(dataset, filters, filterCombination),
+        goodFilters,
+        List.of(),
+        List.of());
   }
 
   @Override

@@ -2,26 +2,37 @@ package dev.baton.jobs.rule;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.baton.common.InvalidInputException;
+import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
-import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
+import dev.baton.scan.Formula;
 import dev.baton.scan.Numbers;
 import dev.baton.scan.Specifications;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An alert on one calculation. The fields that {@code GET} adds are ignored, so that its reply is a
- * valid {@code PUT}.
+ * An alert on one calculation or formula, for each group. The fields that {@code GET} adds are
+ * ignored, so that its reply is a valid {@code PUT}.
  *
  * @param frequency the seconds between evaluations
  * @param disabled it counts events, but does not fire
  */
-@JsonIgnoreProperties({"id", "dataset", "active", "state", "matched_count", "triggered"})
+@JsonIgnoreProperties({
+  "id",
+  "dataset",
+  "active",
+  "state",
+  "matched_count",
+  "triggered",
+  "triggered_groups",
+  "problem"
+})
 public record TriggerSpec(
     String name,
     @Nullable String description,
@@ -35,23 +46,43 @@ public record TriggerSpec(
    * What a trigger calculates.
    *
    * @param timeRange the window in seconds
+   * @param breakdowns null if empty, like {@code formulas}, so that feature level 1 can parse the
+   *     rest
    */
   public record Query(
       List<Calculation> calculations,
       List<Filter> filters,
       FilterCombination filterCombination,
-      Integer timeRange) {
+      Integer timeRange,
+      @Nullable List<String> breakdowns,
+      @Nullable List<Formula> formulas) {
+    private static final int MAX_CALCULATION_COUNT = 4;
+    private static final int MAX_BREAKDOWN_COUNT = 4;
     private static final int DEFAULT_RANGE_SECONDS = 900;
 
     public Query {
-      calculations = Specifications.copyList(calculations, "calculations", 1);
+      calculations =
+          Specifications.copyList(calculations, "calculations", MAX_CALCULATION_COUNT).stream()
+              .map(calculation -> copyCalculation(calculation, calculation.name()))
+              .toList();
       if (calculations.isEmpty()) {
         calculations = List.of(Calculation.COUNT);
       }
-      if (calculations.getFirst().op() == CalculationOperator.HEATMAP) {
+      calculations.forEach(Aggregate::checkCalculation);
+      requireDistinct(calculations.stream().map(Calculation::toString).toList(), "calculations");
+      formulas = Specifications.copyList(formulas, "formulas", 1);
+      if (!formulas.isEmpty()) {
+        var _ = formulas.getFirst().compile(calculations);
+      } else if (calculations.size() > 1) {
         throw new InvalidInputException(
-            "calculations: op HEATMAP has no single value to compare with a threshold");
+            "formulas must have one entry that combines the "
+                + calculations.size()
+                + " calculations");
       }
+      formulas = formulas.isEmpty() ? null : formulas;
+      breakdowns = Specifications.copyList(breakdowns, "breakdowns", MAX_BREAKDOWN_COUNT);
+      requireDistinct(breakdowns, "breakdowns");
+      breakdowns = breakdowns.isEmpty() ? null : breakdowns;
       filters = RuleFields.copyFilters(filters, "filters");
       filterCombination = Objects.requireNonNullElse(filterCombination, FilterCombination.AND);
       timeRange =
@@ -87,17 +118,31 @@ public record TriggerSpec(
 
   @Override
   public Measurement toMeasurement(String dataset) {
-    Calculation calculation = query.calculations().getFirst();
+    List<Calculation> calculations =
+        query.calculations().stream()
+            .map(calculation -> copyCalculation(calculation, null))
+            .toList();
+    boolean isCount = query.breakdowns() == null && calculations.equals(List.of(Calculation.COUNT));
     return new Measurement(
         new Measurement.Selection(dataset, query.filters(), query.filterCombination()),
         null,
-        calculation.equals(Calculation.COUNT) ? null : calculation);
+        isCount ? List.of() : calculations,
+        Objects.requireNonNullElse(query.breakdowns(), List.of()));
+  }
+
+  /** Returns whether its query, apart from the filters, needs feature level 2. */
+  public boolean isExtended() {
+    return query.breakdowns() != null
+        || query.formulas() != null
+        || query.calculations().getFirst().isExtended();
   }
 
   @Override
   public List<AlertPolicy> listAlerts() {
+    Formula formula = query.formulas() == null ? null : query.formulas().getFirst();
+    Formula.Evaluator evaluator = formula == null ? null : formula.compile(query.calculations());
     String condition =
-        query.calculations().getFirst()
+        (formula == null ? query.calculations().getFirst().toString() : formula.name())
             + " "
             + threshold.op()
             + " "
@@ -112,23 +157,49 @@ public record TriggerSpec(
             query.timeRange(),
             frequency,
             disabled ? List.of() : recipients,
-            (window, _, isPartial) ->
-                disabled ? Optional.empty() : findViolation(window, isPartial)));
+            (window, key, _, isPartial) ->
+                disabled
+                    ? Optional.empty()
+                    : findViolation(computeValue(window, key, evaluator), isPartial)));
   }
 
-  private Optional<Number> findViolation(PartialAggregate window, boolean isPartial) {
+  private @Nullable Number computeValue(
+      PartialAggregate window, String key, Formula.@Nullable Evaluator evaluator) {
+    return evaluator == null
+        ? window.getValue(key, 0)
+        : evaluator.evaluate(
+            calculation -> window.getValue(key, query.calculations().indexOf(calculation)));
+  }
+
+  private Optional<Number> findViolation(@Nullable Number computed, boolean isPartial) {
     boolean growsWithWindow =
-        switch (query.calculations().getFirst().op()) {
-          case COUNT, SUM, COUNT_DISTINCT -> true;
-          default -> false;
-        };
+        query.formulas() == null
+            && switch (query.calculations().getFirst().op()) {
+              case COUNT, SUM, COUNT_DISTINCT -> true;
+              default -> false;
+            };
     // A partial window can prove that such a value is too high, but not that it is too low.
-    return Optional.ofNullable(window.getValue())
+    return Optional.ofNullable(computed)
         .filter(value -> {
           int order = Numbers.compare(value, threshold.value());
           boolean isProven =
               !isPartial || !growsWithWindow || (order >= 0 && threshold.op().acceptsOrder(1));
           return isProven && threshold.op().acceptsOrder(order);
         });
+  }
+
+  private static Calculation copyCalculation(Calculation calculation, @Nullable String name) {
+    return new Calculation(
+        calculation.op(),
+        calculation.column(),
+        name,
+        RuleFields.copyFilters(calculation.filters(), "filters"),
+        calculation.filterCombination());
+  }
+
+  private static void requireDistinct(List<String> names, String field) {
+    if (Set.copyOf(names).size() < names.size() || names.contains("")) {
+      throw new InvalidInputException(field + " " + names + " must have distinct, non-empty names");
+    }
   }
 }

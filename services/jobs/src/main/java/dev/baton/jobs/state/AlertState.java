@@ -1,15 +1,18 @@
 package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
+import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.rule.Tally;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The window and the incident of one {@link AlertPolicy}. */
+/** The window and the incidents of one {@link AlertPolicy}. */
 final class AlertState {
   /**
    * Evaluations that an outage delays by more than this are skipped, which bounds the window's
@@ -20,13 +23,15 @@ final class AlertState {
   /** The same bound for a window of sketches, whose buckets are a thousand times larger. */
   private static final int MAX_DELAYED_SKETCH_COUNT = 60;
 
+  /** An alert without groups stores its incident in {@code incident}, as version 1 does. */
   record Snapshot(
       byte[] window,
       long evaluatedSecond,
       @Nullable Incident incident,
-      @Nullable LateWindow lateWindow) {
+      @Nullable LateWindow lateWindow,
+      @Nullable List<Incident> groupIncidents) {
     static Snapshot createEmpty(long nowSecond) {
-      return new Snapshot(new byte[0], nowSecond, null, null);
+      return new Snapshot(new byte[0], nowSecond, null, null, null);
     }
   }
 
@@ -42,11 +47,11 @@ final class AlertState {
   private final AlertPolicy policy;
   private final Window window;
   private final Outbox outbox;
+  private final Map<String, Incident> incidentsByGroupKey = new TreeMap<>();
   private final int maxDelaySeconds;
   private final long lateEndSecond;
   private @Nullable Window lateWindow;
   private long evaluatedSecond;
-  private @Nullable Incident incident;
 
   AlertState(AlertPolicy policy, Measurement measurement, Outbox outbox, Snapshot snapshot) {
     this.policy = policy;
@@ -66,7 +71,10 @@ final class AlertState {
             ? Math.min(MAX_DELAY_SECONDS, MAX_DELAYED_SKETCH_COUNT * window.bucketSeconds())
             : MAX_DELAY_SECONDS;
     evaluatedSecond = snapshot.evaluatedSecond();
-    incident = snapshot.incident();
+    Stream.concat(
+            Stream.ofNullable(snapshot.incident()),
+            Stream.ofNullable(snapshot.groupIncidents()).flatMap(List::stream))
+        .forEach(incident -> incidentsByGroupKey.put(incident.source().getGroupKey(), incident));
   }
 
   Snapshot toSnapshot() {
@@ -76,9 +84,15 @@ final class AlertState {
         lateWindow == null ? null : new LateWindow(lateWindow.toBytes(), lateEndSecond));
   }
 
-  /** Returns a snapshot with this alert's incident and the given windows. */
+  /** Returns a snapshot with this alert's incidents and the given windows. */
   Snapshot toSnapshot(byte[] encodedWindow, long second, @Nullable LateWindow late) {
-    return new Snapshot(encodedWindow, second, incident, late);
+    Incident ungrouped = incidentsByGroupKey.get(GroupKeys.UNGROUPED);
+    return new Snapshot(
+        encodedWindow,
+        second,
+        ungrouped,
+        late,
+        ungrouped == null && isFiring() ? List.copyOf(incidentsByGroupKey.values()) : null);
   }
 
   AlertPolicy policy() {
@@ -102,8 +116,12 @@ final class AlertState {
     return maxDelaySeconds;
   }
 
-  Optional<Incident> incident() {
-    return Optional.ofNullable(incident);
+  Map<String, Incident> incidentsByGroupKey() {
+    return incidentsByGroupKey;
+  }
+
+  boolean isFiring() {
+    return !incidentsByGroupKey.isEmpty();
   }
 
   void addTally(long second, Tally tally, long nowSecond) {
@@ -136,25 +154,29 @@ final class AlertState {
   }
 
   void openIncident(Incident.Source source, Number value, long second) {
-    if (incident == null) {
-      incident = new Incident(source, policy.description(), value, second, policy.recipients());
+    Incident incident =
+        new Incident(source, policy.description(), value, second, policy.recipients());
+    if (incidentsByGroupKey.putIfAbsent(source.getGroupKey(), incident) == null) {
       outbox.addNotifications(Notification.createAll(incident, Notification.Status.FIRING, second));
     }
   }
 
-  void resolveIncident(long second) {
+  void resolveIncident(String groupKey, long second) {
+    Incident incident = incidentsByGroupKey.remove(groupKey);
     if (incident != null) {
       outbox.addNotifications(
           Notification.createAll(incident, Notification.Status.RESOLVED, second));
-      incident = null;
     }
   }
 
-  /** Continues the incident, and notifies only the recipients that are removed or added. */
+  void resolveIncidents(long second) {
+    List.copyOf(incidentsByGroupKey.keySet()).forEach(key -> resolveIncident(key, second));
+  }
+
+  /** Continues the incidents, and notifies only the recipients that are removed or added. */
   void replaceRecipients(List<Recipient> recipients, long second) {
-    if (incident != null) {
-      Incident previous = incident;
-      incident =
+    incidentsByGroupKey.replaceAll((_, previous) -> {
+      Incident incident =
           new Incident(
               previous.source(),
               previous.condition(),
@@ -166,7 +188,8 @@ final class AlertState {
       notifyExcept(
           Notification.createAll(incident, Notification.Status.FIRING, previous.startSecond()),
           previous.recipients());
-    }
+      return incident;
+    });
   }
 
   private void notifyExcept(List<Notification> notifications, List<Recipient> excluded) {

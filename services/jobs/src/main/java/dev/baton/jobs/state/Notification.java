@@ -26,9 +26,7 @@ public record Notification(Incident incident, int recipientIndex, Status status,
 
   /** Returns an ID that is the same on every node and in every attempt. */
   public String id() {
-    return incident.source().ruleId()
-        + "-"
-        + incident.source().alertIndex()
+    return incident.source().formatId()
         + "-"
         + incident.startSecond()
         + "-"
@@ -37,11 +35,7 @@ public record Notification(Incident incident, int recipientIndex, Status status,
 
   /** Returns the key of the notifications that must be delivered in order with this one. */
   public String channel() {
-    return incident.source().ruleId()
-        + "-"
-        + incident.source().alertIndex()
-        + "-"
-        + recipient().target();
+    return incident.source().formatId() + "-" + recipient().target();
   }
 
   public Recipient recipient() {

@@ -136,6 +136,14 @@ public final class Outbox {
                     + incident.source().dataset().length()
                     + incident.condition().length()
                     + notification.recipient().target().length());
+    Incident.Group group = incident.source().group();
+    if (group != null) {
+      byteCount +=
+          256
+              + 2L
+                  * (group.key().length()
+                      + group.breakdowns().stream().mapToInt(String::length).sum());
+    }
     for (Recipient recipient : incident.recipients()) {
       byteCount += 64 + 2L * recipient.target().length();
     }

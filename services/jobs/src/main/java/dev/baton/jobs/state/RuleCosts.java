@@ -13,14 +13,20 @@ public final class RuleCosts {
 
   private RuleCosts() {}
 
-  public static long countFilters(Rule rule) {
-    return toMeasurement(rule).streamFilters().count();
+  public static long countWeightedFilters(Rule rule) {
+    return toMeasurement(rule)
+        .streamFilters()
+        .mapToLong(filter -> filter.isRegularExpression() ? 50 : 1)
+        .sum();
   }
 
   /** Returns the evaluations per hour, each weighted by the work of summing its window. */
   public static long countWeightedEvaluations(Rule rule) {
     Measurement measurement = toMeasurement(rule);
-    long weight = measurement.hasSketch() ? 40 : measurement.calculation() == null ? 1 : 8;
+    long weight =
+        measurement.breakdowns().isEmpty()
+            ? Math.max(1, (measurement.hasSketch() ? 40 : 8) * measurement.calculations().size())
+            : 128;
     return Math.ceilDiv(3_600 * weight * rule.spec().listAlerts().size(), rule.spec().frequency());
   }
 
@@ -42,16 +48,19 @@ public final class RuleCosts {
         measurement
             .streamFilters()
             .mapToLong(filter ->
-                400 + (filter.value() instanceof List<?> operands ? 100L * operands.size() : 0))
+                filter.isExtended()
+                    ? filter.estimateBytes()
+                    : 400
+                        + (filter.value() instanceof List<?> operands ? 100L * operands.size() : 0))
             .sum();
     long periodBytes =
         rule.spec() instanceof SloSpec slo
             ? estimateWindowBytes(measurement, slo.periodSeconds(), 1)
             : 0;
-    return 400L * (1 + rule.spec().listAlerts().size())
-        + Json.toBytes(rule).length
-        + filterBytes
-        + periodBytes;
+    long definitionBytes = 400L * (1 + rule.spec().listAlerts().size()) + Json.toBytes(rule).length;
+    // After a snapshot, each incident has its own copy of the rule's name and recipients.
+    long copyCount = measurement.breakdowns().isEmpty() ? 1 : RuleEvaluator.MAX_FIRING_GROUP_COUNT;
+    return copyCount * definitionBytes + filterBytes + periodBytes;
   }
 
   private static long estimateWindowBytes(
@@ -63,7 +72,7 @@ public final class RuleCosts {
     return bucketCount
         * (Buckets.BUCKET_BYTES
             + measurement.estimateSketchBytes()
-            + (measurement.calculation() == null ? 0 : SMALL_AGGREGATE_BYTES));
+            + (long) SMALL_AGGREGATE_BYTES * measurement.calculations().size());
   }
 
   private static Measurement toMeasurement(Rule rule) {

@@ -4,8 +4,11 @@ import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.PartialAggregate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ public final class RuleEvaluator {
   /** Bounds an {@link Evaluation}. The next one continues from there. */
   private static final int MAX_TRANSITION_COUNT = 64;
 
+  static final int MAX_FIRING_GROUP_COUNT = 100;
+
   private final RuleState rule;
   private final List<AlertEvaluator> alerts = new ArrayList<>();
   private final List<Evaluation.Transition> transitions = new ArrayList<>();
@@ -23,12 +28,14 @@ public final class RuleEvaluator {
   private final long coveredSecond;
   private final long nowSecond;
   private long evaluatedSecond;
+  private @Nullable String problem;
 
   RuleEvaluator(RuleState rule, long coveredSecond, long nowSecond) {
     this.rule = rule;
     this.coveredSecond = coveredSecond;
     this.nowSecond = nowSecond;
     activeSecond = rule.activeSecond();
+    problem = rule.problem();
     evaluatedSecond =
         Math.max(rule.getEvaluatedSecond(), nowSecond - rule.alerts().getFirst().maxDelaySeconds());
     rule.alerts().forEach(alert -> alerts.add(new AlertEvaluator(alerts.size(), alert)));
@@ -55,7 +62,8 @@ public final class RuleEvaluator {
         evaluatedSecond,
         transitions.stream()
             .sorted(Comparator.comparingInt(Evaluation.Transition::alertIndex))
-            .toList());
+            .toList(),
+        problem);
   }
 
   private final class AlertEvaluator {
@@ -64,7 +72,7 @@ public final class RuleEvaluator {
     final Window window;
     final @Nullable Window lateWindow;
     final long skippedSecond;
-    boolean isFiring;
+    final Set<String> firingKeys;
 
     AlertEvaluator(int index, AlertState alert) {
       this.index = index;
@@ -72,28 +80,50 @@ public final class RuleEvaluator {
       window = alert.window();
       lateWindow = alert.lateWindow();
       skippedSecond = alert.evaluatedSecond();
-      isFiring = alert.incident().isPresent();
+      firingKeys = new TreeSet<>(alert.incidentsByGroupKey().keySet());
     }
 
     void evaluateSecond(long second, PartialAggregate period) {
       if (second <= skippedSecond) {
         return;
       }
-      Optional<Number> violation = findViolation(window, second, period);
+      PartialAggregate sum = window.sumRange(second);
+      PartialAggregate lateSum = lateWindow == null ? sum : lateWindow.sumRange(second);
       // Retention is checked after the sums, because the state's thread may discard buckets.
-      if (violation.isPresent() != isFiring
-          && (lateWindow == null
-              || findViolation(lateWindow, second, period).isPresent() != isFiring)
-          && window.retainsRange(second)) {
-        isFiring = !isFiring;
-        transitions.add(new Evaluation.Transition(index, second, violation.orElse(null)));
+      if (!window.retainsRange(second)) {
+        return;
+      }
+      problem = sum.getProblem();
+      // Firing groups are first, so that their resolutions make space for others.
+      Set<String> keys = new LinkedHashSet<>(firingKeys);
+      keys.addAll(sum.listKeys());
+      for (String key : keys) {
+        boolean isFiring = firingKeys.contains(key);
+        // An alert that fired before its rule was changed needs no new proof to keep firing.
+        boolean isPartial = !isFiring && second - policy.rangeSeconds() <= activeSecond;
+        Optional<Number> violation = policy.condition().findViolation(sum, key, period, isPartial);
+        if (violation.isPresent() != isFiring
+            && sum.isComplete(key)
+            && lateSum.isComplete(key)
+            && policy.condition().findViolation(lateSum, key, period, isPartial).isPresent()
+                != isFiring) {
+          addTransition(new Evaluation.Transition(index, key, second, violation.orElse(null)));
+        }
       }
     }
 
-    Optional<Number> findViolation(Window source, long second, PartialAggregate period) {
-      // An alert that fired before its rule was changed needs no new proof to keep firing.
-      boolean isPartial = !isFiring && second - policy.rangeSeconds() <= activeSecond;
-      return policy.condition().findViolation(source.sumRange(second), period, isPartial);
+    void addTransition(Evaluation.Transition transition) {
+      if (transition.value() == null) {
+        firingKeys.remove(transition.groupKey());
+      } else if (firingKeys.size() < MAX_FIRING_GROUP_COUNT) {
+        firingKeys.add(transition.groupKey());
+      } else {
+        problem =
+            "more than %d groups meet the threshold; the others fire when these resolve"
+                .formatted(MAX_FIRING_GROUP_COUNT);
+        return;
+      }
+      transitions.add(transition);
     }
   }
 }

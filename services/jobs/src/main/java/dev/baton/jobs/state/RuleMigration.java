@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the state with which a rule's next revision starts, and logs the notifications that the
  * edit causes. The counts restart only if the measurement changes. An incident continues unless its
- * alert is removed or disabled.
+ * alert is removed or disabled, or gets other breakdowns.
  */
 final class RuleMigration {
   /** The evidence that two burn alerts are the same one, strongest first. */
@@ -53,9 +53,14 @@ final class RuleMigration {
 
   RuleState.Snapshot migrateState(LongSupplier nextMeasurementNumber) {
     Map<Integer, AlertState> predecessors = matchAlerts();
+    boolean changesGroups =
+        !current
+            .measurement()
+            .breakdowns()
+            .equals(next.spec().toMeasurement(next.dataset()).breakdowns());
     for (AlertState alert : current.alerts()) {
-      if (next.spec().disabled() || !predecessors.containsValue(alert)) {
-        alert.resolveIncident(nowSecond);
+      if (next.spec().disabled() || changesGroups || !predecessors.containsValue(alert)) {
+        alert.resolveIncidents(nowSecond);
       }
     }
     List<AlertState.Snapshot> alerts =
@@ -71,7 +76,8 @@ final class RuleMigration {
         computeActiveSecond(),
         current.eventCount(),
         period == null ? new byte[0] : period.toBytes(nowSecond),
-        alerts);
+        alerts,
+        current.problem());
   }
 
   /**
@@ -85,7 +91,7 @@ final class RuleMigration {
       boolean isKept =
           index < policies.size() && !next.spec().disabled() && !current.rule().spec().disabled();
       if (!isKept || !policies.get(index).recipients().equals(alert.policy().recipients())) {
-        alert.resolveIncident(nowSecond);
+        alert.resolveIncidents(nowSecond);
       }
       if (isKept) {
         alerts.add(
@@ -101,7 +107,8 @@ final class RuleMigration {
             RuleState.INACTIVE,
             current.eventCount(),
             current.toSnapshot(false).period(),
-            alerts)
+            alerts,
+            null)
         : RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), alerts);
   }
 
@@ -150,12 +157,12 @@ final class RuleMigration {
       }
     }
     if (predecessor == null) {
-      return new AlertState.Snapshot(window, nowSecond, null, lateWindow);
+      return new AlertState.Snapshot(window, nowSecond, null, lateWindow, null);
     }
     predecessor.replaceRecipients(policy.recipients(), nowSecond);
     // An edit ends a suspension, unless the incomplete window would resolve an incident.
     long maxSecond =
-        keepsCounts && predecessor.incident().isPresent()
+        keepsCounts && predecessor.isFiring()
             ? Math.clamp(
                 predecessor.evaluatedSecond(), nowSecond, nowSecond + policy.rangeSeconds())
             : nowSecond;

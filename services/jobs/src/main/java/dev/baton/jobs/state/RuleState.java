@@ -31,9 +31,10 @@ final class RuleState {
       long activeSecond,
       long eventCount,
       byte[] period,
-      List<AlertState.Snapshot> alerts) {
+      List<AlertState.Snapshot> alerts,
+      @Nullable String problem) {
     static Snapshot createEmpty(long measurementNumber, List<AlertState.Snapshot> alerts) {
-      return new Snapshot(measurementNumber, INACTIVE, 0, new byte[0], alerts);
+      return new Snapshot(measurementNumber, INACTIVE, 0, new byte[0], alerts, null);
     }
   }
 
@@ -46,6 +47,7 @@ final class RuleState {
   private final List<AlertState> alerts = new ArrayList<>(1);
   private long activeSecond;
   private long eventCount;
+  private @Nullable String problem;
 
   RuleState(RuleGroup group, Rule rule, Outbox outbox, Snapshot snapshot, long nowSecond) {
     this.rule = rule;
@@ -56,6 +58,7 @@ final class RuleState {
     reservedBytes = RuleCosts.estimateReservedBytes(rule);
     activeSecond = snapshot.activeSecond();
     eventCount = snapshot.eventCount();
+    problem = snapshot.problem();
     period =
         rule.spec() instanceof SloSpec slo
             ? new Window(measurement, slo.periodSeconds(), 1, snapshot.period())
@@ -100,6 +103,10 @@ final class RuleState {
     return eventCount;
   }
 
+  @Nullable String problem() {
+    return problem;
+  }
+
   long reservedBytes() {
     return reservedBytes;
   }
@@ -121,20 +128,22 @@ final class RuleState {
         period == null ? new byte[0] : period.toBytes(),
         !isUpgraded && rule.spec().disabled()
             ? List.of()
-            : alerts.stream().map(AlertState::toSnapshot).toList());
+            : alerts.stream().map(AlertState::toSnapshot).toList(),
+        isUpgraded ? problem : null);
   }
 
   void resolveIncidents(long nowSecond) {
-    alerts.forEach(alert -> alert.resolveIncident(nowSecond));
+    alerts.forEach(alert -> alert.resolveIncidents(nowSecond));
   }
 
   Stream<Incident> streamIncidents() {
-    return alerts.stream().flatMap(alert -> alert.incident().stream());
+    return alerts.stream().flatMap(alert -> alert.incidentsByGroupKey().values().stream());
   }
 
   /** Returns the open incident that recipients identify by {@code source}. */
   Optional<Incident> findIncident(Incident.Source source) {
-    return streamIncidents()
+    return alerts.stream()
+        .flatMap(alert -> Stream.ofNullable(alert.incidentsByGroupKey().get(source.getGroupKey())))
         .filter(incident -> incident.source().alertIndex() == source.alertIndex())
         .findFirst();
   }
@@ -184,16 +193,21 @@ final class RuleState {
   }
 
   void applyEvaluation(Evaluation evaluation) {
+    if (evaluation.evaluatedSecond() > getEvaluatedSecond()) {
+      problem = evaluation.problem();
+    }
     for (Evaluation.Transition transition : evaluation.transitions()) {
       AlertState alert = alerts.get(transition.alertIndex());
       if (transition.second() <= alert.evaluatedSecond()) {
         continue;
       }
       if (transition.value() == null) {
-        alert.resolveIncident(transition.second());
+        alert.resolveIncident(transition.groupKey(), transition.second());
       } else {
         alert.openIncident(
-            createSource(transition.alertIndex()), transition.value(), transition.second());
+            createSource(transition.alertIndex(), transition.groupKey()),
+            transition.value(),
+            transition.second());
       }
     }
     alerts.forEach(alert -> alert.advanceTo(evaluation.evaluatedSecond()));
@@ -201,8 +215,14 @@ final class RuleState {
 
   RuleStatus getStatus(Watermark covered, long nowSecond) {
     boolean active = covered.ruleSetVersion() >= measurementNumber;
-    List<Boolean> triggered = alerts.stream().map(alert -> alert.incident().isPresent()).toList();
-    RuleStatus.Detail detail = new RuleStatus.Detail(getEvaluationState(covered, nowSecond));
+    List<Boolean> triggered = alerts.stream().map(AlertState::isFiring).toList();
+    RuleStatus.Detail detail =
+        new RuleStatus.Detail(
+            getEvaluationState(covered, nowSecond),
+            problem,
+            streamIncidents()
+                .flatMap(incident -> Stream.ofNullable(incident.source().group()))
+                .toList());
     if (rule.spec() instanceof SloSpec slo) {
       PartialAggregate sum = sumPeriod(nowSecond);
       return new RuleStatus(
@@ -229,6 +249,9 @@ final class RuleState {
     if (Math.min(covered.timeMs() / 1000, getDueSecond()) < nowSecond - MAX_NORMAL_DELAY_SECONDS) {
       return RuleStatus.State.DELAYED;
     }
+    if (problem != null) {
+      return RuleStatus.State.INCOMPLETE;
+    }
     boolean hasEvents =
         period != null ? period.hasEvents(nowSecond + 1) : alerts.getFirst().hasEvents();
     return hasEvents ? RuleStatus.State.OK : RuleStatus.State.NO_DATA;
@@ -238,11 +261,11 @@ final class RuleState {
    * An incident keeps its index when an edit moves its alert. Recipients identify it by that index,
    * so a new incident takes the next one that is free.
    */
-  private Incident.Source createSource(int alertIndex) {
+  private Incident.Source createSource(int alertIndex, String groupKey) {
     Set<Integer> usedIndexes =
         alerts.stream()
             .filter(alert -> !alert.equals(alerts.get(alertIndex)))
-            .flatMap(alert -> alert.incident().stream())
+            .flatMap(alert -> alert.incidentsByGroupKey().values().stream())
             .map(incident -> incident.source().alertIndex())
             .collect(Collectors.toSet());
     int freeIndex = alertIndex;
@@ -250,6 +273,13 @@ final class RuleState {
       freeIndex++;
     }
     return new Incident.Source(
-        environmentName, rule.dataset(), rule.id(), rule.spec().name(), freeIndex);
+        environmentName,
+        rule.dataset(),
+        rule.id(),
+        rule.spec().name(),
+        freeIndex,
+        measurement.breakdowns().isEmpty()
+            ? null
+            : new Incident.Group(measurement.breakdowns(), groupKey));
   }
 }

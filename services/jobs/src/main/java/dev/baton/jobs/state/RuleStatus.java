@@ -34,6 +34,8 @@ public record RuleStatus(
     FIRING,
     /** Its counts or evaluations are behind. */
     DELAYED,
+    /** Its last evaluation lacked some groups or values. */
+    INCOMPLETE,
     /** No event of a trigger's window or an SLO's period matches its filters. */
     NO_DATA,
     OK
@@ -44,7 +46,8 @@ public record RuleStatus(
    *
    * @param state the state if the rule is enabled and active, and no alert fires
    */
-  public record Detail(State state) {}
+  public record Detail(
+      State state, @Nullable String problem, List<Incident.Group> triggeredGroups) {}
 
   /** Served by every job node whose copy of the job state is fresh. */
   public static final RpcMethod<Request, Reply> METHOD =

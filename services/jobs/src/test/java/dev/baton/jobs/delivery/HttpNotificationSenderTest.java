@@ -33,6 +33,7 @@ class HttpNotificationSenderTest {
   private final List<Received> received = new CopyOnWriteArrayList<>();
   private final int port = TestPorts.reservePort();
   private HttpServer server;
+  private Incident.Group group;
   private volatile int replyStatus = 200;
 
   @BeforeEach
@@ -116,6 +117,22 @@ class HttpNotificationSenderTest {
   }
 
   @Test
+  void namesGroupInBodyAndLabelsButNotInHeader() {
+    group = new Incident.Group(List.of("http.route", "status"), "[\"/a\\r\\nb\",null]");
+    for (Recipient.Protocol protocol : Recipient.Protocol.values()) {
+      sendNotification(true, protocol, "hook.test", "/", Notification.Status.FIRING);
+    }
+    assertThat(received.getFirst().headers().getFirst("Idempotency-Key"))
+        .matches("r1-0-[0-9a-f]{16}-60-firing");
+    JsonNode values = received.getFirst().body().get("group");
+    assertThat(values.get("http.route").asText()).isEqualTo("/a\r\nb");
+    assertThat(values.get("status").isNull()).isTrue();
+    JsonNode labels = received.getLast().body().get(0).get("labels");
+    assertThat(labels.get("group").asText()).isEqualTo(values.toString());
+    assertThat(labels.get("group_http_route").asText()).isEqualTo("/a\r\nb");
+  }
+
+  @Test
   void checksAddressOfEachConnection() {
     for (String host : List.of("hook.test", "127.0.0.1")) {
       assertThatThrownBy(() ->
@@ -161,7 +178,7 @@ class HttpNotificationSenderTest {
       Notification.Status status) {
     Incident incident =
         new Incident(
-            new Incident.Source("prod", "api", "r1", "High errors", 0),
+            new Incident.Source("prod", "api", "r1", "High errors", 0, group),
             "COUNT > 3",
             7,
             60,

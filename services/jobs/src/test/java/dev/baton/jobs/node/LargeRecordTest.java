@@ -98,7 +98,7 @@ class LargeRecordTest {
   private Notification createLargeNotification() {
     Incident incident =
         new Incident(
-            new Incident.Source("prod", "api", "rule", "name", 0),
+            new Incident.Source("prod", "api", "rule", "name", 0, null),
             generateLargeText(),
             1,
             1,

@@ -85,7 +85,7 @@ class MeasurementPlanTest {
       assertThat(tally.goodCount()).isEqualTo(selected.size() - bad.size());
       assertThat(tally.badWeight()).isEqualTo(bad.stream().mapToLong(Request::sampleRate).sum());
     } else if (!selected.isEmpty()) {
-      assertThat(tally.getValue())
+      assertThat(tally.getValue(GroupKeys.UNGROUPED, 0))
           .isEqualTo(
               selected.stream()
                   .mapToLong(request -> (long) request.status() * request.sampleRate())
@@ -112,8 +112,12 @@ class MeasurementPlanTest {
             drawFilters(simulation),
             simulation.drawElement(List.of(FilterCombination.values())));
     return simulation.drawBoolean(0.5)
-        ? new Measurement(selection, drawFilters(simulation), null)
-        : new Measurement(selection, null, new Calculation(CalculationOperator.SUM, "status"));
+        ? new Measurement(selection, drawFilters(simulation), List.of(), List.of())
+        : new Measurement(
+            selection,
+            null,
+            List.of(new Calculation(CalculationOperator.SUM, "status")),
+            List.of());
   }
 
   private static List<Filter> drawFilters(Simulation simulation) {

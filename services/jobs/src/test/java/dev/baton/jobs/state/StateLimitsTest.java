@@ -1,22 +1,20 @@
 package dev.baton.jobs.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.block.Block;
 import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.rule.AlertPolicy;
+import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.rule.Tally;
-import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.log.Batch;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.FilterCombination;
-import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowSelection;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +35,8 @@ class StateLimitsTest {
       new Measurement(
           new Measurement.Selection("api", List.of(), FilterCombination.AND),
           null,
-          new Calculation(CalculationOperator.P50, "duration_ms"));
+          List.of(new Calculation(CalculationOperator.P50, "duration_ms")),
+          List.of());
 
   private final Random random = new Random(1);
 
@@ -84,7 +83,7 @@ class StateLimitsTest {
   @Test
   void delayedAlertSkipsEvaluationsWhoseBucketsExceedTheLimit() {
     PartialAggregate tally = measureValues(generateAllMagnitudes(), 1);
-    AlertPolicy policy = new AlertPolicy("", 20, 1, List.of(), (_, _, _) -> Optional.empty());
+    AlertPolicy policy = new AlertPolicy("", 20, 1, List.of(), (_, _, _, _) -> Optional.empty());
     AlertState alert =
         new AlertState(policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
     AlertState.Snapshot snapshot = alert.toSnapshot();
@@ -150,7 +149,7 @@ class StateLimitsTest {
     Incident incident =
         new Incident(
             new Incident.Source(
-                environment, "api", environment + (second % 100), "n".repeat(30_000), 0),
+                environment, "api", environment + (second % 100), "n".repeat(30_000), 0, null),
             "",
             1,
             second,
@@ -184,25 +183,6 @@ class StateLimitsTest {
   }
 
   private static double computeMedian(PartialAggregate tally) {
-    TriggerSpec trigger =
-        new TriggerSpec(
-            "name",
-            null,
-            new TriggerSpec.Query(
-                List.of(requireNonNull(MEDIAN.calculation())),
-                List.of(),
-                FilterCombination.AND,
-                20),
-            new TriggerSpec.Threshold(FilterOperator.parse("!="), -1),
-            1,
-            List.of(),
-            false);
-    return trigger
-        .listAlerts()
-        .getFirst()
-        .condition()
-        .findViolation(tally, tally, false)
-        .orElseThrow()
-        .doubleValue();
+    return tally.getValue(GroupKeys.UNGROUPED, 0).doubleValue();
   }
 }

@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 class WindowTest {
   private static final Measurement COUNT =
       new Measurement(
-          new Measurement.Selection("api", List.of(), FilterCombination.AND), null, null);
+          new Measurement.Selection("api", List.of(), FilterCombination.AND),
+          null,
+          List.of(),
+          List.of());
 
   @Test
   void sumsEqualThoseOfEachTally() {

@@ -47,7 +47,8 @@ class WorkerMemoryTest {
       new Measurement(
           new Measurement.Selection("api", List.of(), FilterCombination.AND),
           null,
-          new Calculation(CalculationOperator.P50, "duration_ms"));
+          List.of(new Calculation(CalculationOperator.P50, "duration_ms")),
+          List.of());
   private final Map<Integer, MeasurementPlan> plans =
       Map.of(LARGE_ENVIRONMENT, createPlan(TRIGGER_COUNT), SMALL_ENVIRONMENT, createPlan(1));
   private final ResultBudget budget = new ResultBudget(48 << 20);
@@ -163,7 +164,8 @@ class WorkerMemoryTest {
   }
 
   private long sumEventCounts(byte[] deltas) throws IOException {
-    PartialAggregate sum = new PartialAggregate(new Measurement(median.selection(), null, null));
+    PartialAggregate sum =
+        new PartialAggregate(new Measurement(median.selection(), null, List.of(), List.of()));
     CodedInputStream input = CodedInputStream.newInstance(deltas);
     while (!input.isAtEnd()) {
       var _ = input.readInt64();

@@ -1,0 +1,40 @@
+package dev.baton.jobs.api;
+
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.jobs.delivery.AddressGuard;
+import dev.baton.jobs.rule.Measurement;
+import dev.baton.jobs.rule.RuleSpec;
+import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.scan.Filter;
+import java.util.List;
+
+/** The checks of a definition that depend on the cluster. Thread-safe and blocking. */
+public record RuleValidator(FeatureGate features, AddressGuard addressGuard, RuleChecker checker) {
+  void validateRule(Environment environment, String dataset, RuleSpec spec) {
+    Measurement measurement = spec.toMeasurement(dataset);
+    if (spec instanceof TriggerSpec trigger && trigger.isExtended()) {
+      features.requireFeature(
+          Feature.DISTRIBUTED_RULES,
+          "a trigger with breakdowns, a formula, or a named or filtered calculation");
+    }
+    if (measurement.streamFilters().anyMatch(Filter::isExtended)) {
+      features.requireFeature(
+          Feature.EXTENDED_QUERIES, "a filter with a regular expression or ignore_case");
+    }
+    spec.listAlerts()
+        .forEach(alert ->
+            alert.recipients().forEach(recipient -> addressGuard.checkTarget(recipient.target())));
+    // A rule that the events have made invalid can still be disabled.
+    if (!spec.disabled()) {
+      checker.checkRule(
+          environment,
+          dataset,
+          measurement.selection().filters(),
+          measurement.selection().combination(),
+          spec instanceof TriggerSpec trigger ? trigger.query().calculations() : List.of(),
+          measurement.listColumns());
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.formatTrigger;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static dev.baton.jobs.state.Notification.Status.RESOLVED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.baton.jobs.TestEvents.Request;
+import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.jobs.state.Notification;
+import dev.baton.jobs.state.RuleStatus;
+import dev.baton.log.simulation.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Triggers with breakdowns and formulas, in virtual time. */
+class GroupedTriggerTest {
+  private static final String ERROR_RATE =
+      """
+      "time_range": 600, "formulas": [{"name": "error_rate", "expression": "$errors / $total"}],
+      "calculations": [{"op": "COUNT", "name": "total"},
+        {"op": "COUNT", "name": "errors", "filters": [{"column": "status", "op": ">=", "value": 500}]}]\
+      """;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
+
+  @Test
+  void eachGroupFiresAndResolvesOnceAcrossRestarts() {
+    putTrigger("\"time_range\": 60, \"breakdowns\": [\"status\"]", 3);
+    cluster.sendEvents(0, 2, 500);
+    cluster.sendEvents(1, 2, 500);
+    cluster.sendEvents(1, 3, 200);
+    simulation.advanceTime(20_000);
+    cluster.sendEvents(0, 4, 404);
+    simulation.advanceTime(30_000);
+    SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(60_000);
+    assertThat(cluster.received)
+        .extracting(sent -> sent.incident().source().group().key(), Notification::status)
+        .containsExactly(
+            tuple("[500]", FIRING),
+            tuple("[404]", FIRING),
+            tuple("[500]", RESOLVED),
+            tuple("[404]", RESOLVED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[\"duration_ms\"]"})
+  void ratioIsWeightedAndHasNoValueWithoutEvents(String breakdowns) {
+    putTrigger(ERROR_RATE + ", \"breakdowns\": " + breakdowns, 0.1);
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(0, List.of(new Request("api", 200, 10, 15), Request.ofStatus(500)));
+    simulation.advanceTime(5_000);
+    assertThat(cluster.received).isEmpty();
+    cluster.sendEvents(1, 4, 503);
+    simulation.advanceTime(5_000);
+    assertThat(cluster.received)
+        .extracting(sent -> sent.incident().condition(), sent -> sent.incident().value())
+        .containsExactly(tuple("error_rate > 0.1 over 600 s", 0.25));
+  }
+
+  @Test
+  void excessGroupsAreReportedAndResolveNoAlert() {
+    putTrigger("\"time_range\": 600, \"breakdowns\": [\"status\"]", 1);
+    cluster.sendEvents(0, 2, 9_999);
+    simulation.advanceTime(5_000);
+    List<Request> requests = IntStream.range(1_000, 3_000).mapToObj(Request::ofStatus).toList();
+    cluster.sendEvents(0, requests);
+    simulation.advanceTime(5_000);
+    assertThat(readDetail().problem()).contains("more than 1000 groups", "[2000]");
+    assertThat(cluster.received).hasSize(1);
+
+    cluster.sendEvents(1, requests);
+    simulation.advanceTime(10_000);
+    assertThat(readDetail().problem()).contains("more than 100 groups");
+    assertThat(cluster.listNotifications("rule")).hasSize(100).containsOnly(FIRING);
+
+    putTrigger("\"time_range\": 600", 1);
+    assertThat(readDetail().triggeredGroups()).isEmpty();
+  }
+
+  private void putTrigger(String queryFields, Number threshold) {
+    cluster.putRule("rule", TriggerSpec.class, formatTrigger(queryFields, ">", threshold));
+    cluster.waitUntilActive("rule");
+  }
+
+  private RuleStatus.Detail readDetail() {
+    return cluster.readStatus("job-1", "rule").orElseThrow().detail();
+  }
+}
