@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-block</artifactId>
+      <artifactId>baton-scan</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

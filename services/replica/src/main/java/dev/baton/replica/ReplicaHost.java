@@ -56,7 +56,7 @@ public final class ReplicaHost implements Shards, Service {
                 createPool("replica-merge-", mergeThreadCount),
                 mergeThreadCount,
                 MemoryPool.REPLICA_BATCHES.limitBytes() / 2,
-                new LocalDisk(node.dataDirectory().resolve("replicas"))));
+                LocalDisk.ofNode(node.dataDirectory())));
     // The loop's first task applies the placements.
     CompletableFuture.runAsync(() -> {}, loop).join();
   }

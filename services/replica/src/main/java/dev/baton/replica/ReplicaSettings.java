@@ -6,7 +6,7 @@ import dev.baton.common.InvalidInputException;
  * How long a node's replicas keep events. Either limit may be 0, which means unlimited.
  *
  * @param maxAgeMs counted from an event's arrival, whatever its own time
- * @param maxBytes for the data files of all replicas on the node; the oldest are deleted first
+ * @param maxBytes for the data files of all replicas on the node
  */
 public record ReplicaSettings(long maxAgeMs, long maxBytes) {
   public ReplicaSettings {
@@ -15,5 +15,16 @@ public record ReplicaSettings(long maxAgeMs, long maxBytes) {
           "replica retention must not be negative: maxAgeMs is %d and maxBytes is %d"
               .formatted(maxAgeMs, maxBytes));
     }
+  }
+
+  /**
+   * Returns the size to which eviction reduces a node, so that it does not run after every flush.
+   */
+  public long evictionTargetBytes() {
+    return maxBytes - maxBytes / 10;
+  }
+
+  public boolean hasLimit() {
+    return maxAgeMs > 0 || maxBytes > 0;
   }
 }

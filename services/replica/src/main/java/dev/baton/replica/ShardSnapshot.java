@@ -6,9 +6,10 @@ import dev.baton.log.ReadResult;
 import java.util.Optional;
 
 /**
- * An immutable prefix of one partition. Its files stay readable until it is closed. Thread-safe.
- * Reads of it and of its blocks may block on the disk, and may throw {@link CorruptDataException}.
- * They throw {@code UnavailableException} once the node has had to free the snapshot's batches in
+ * An immutable prefix of one partition. Its files stay readable until it is closed. The first call
+ * for an environment fixes which of its events retention and deletions hide. Thread-safe. Reads of
+ * it and of its blocks may block on the disk, and may throw {@link CorruptDataException}. They
+ * throw {@code UnavailableException} once the node has had to free the snapshot's batches in
  * memory.
  */
 public interface ShardSnapshot extends AutoCloseable {

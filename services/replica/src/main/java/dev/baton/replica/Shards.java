@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Shards {
   /**
    * Returns the current prefix of {@code partition}, which the caller must close. Throws {@code
-   * UnavailableException} if this node has no replica of it, or one that has not caught up.
+   * UnavailableException} if this node has no replica of it, or one that lacks events or is
+   * catching up. A replica that cannot read the log answers, and is never fresh.
    */
   ShardSnapshot acquireSnapshot(int partition);
 

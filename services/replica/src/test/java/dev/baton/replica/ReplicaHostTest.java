@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.Conditions;
 import dev.baton.log.InMemoryPartitionedLog;
+import dev.baton.log.SequenceRange;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,12 +25,7 @@ class ReplicaHostTest {
   void servesExactPrefixesWhileItFlushesMergesAndIsCopied() {
     cluster.placeReplicas(0, List.of("a", "b"));
     try (ReplicaHost first = startHost("a")) {
-      appendWhileReading(first);
-      Conditions.waitUntil(
-          "the replica has published its progress",
-          TIMEOUT,
-          () -> cluster.findProgress("a", 0).orElseThrow().checkpoint().equals(log.getEnd(0)));
-      cluster.trimLog(0);
+      appendAndTrim(first);
       try (ReplicaHost second = startHost("b")) {
         appendWhileReading(first);
         appendWhileReading(second);
@@ -37,6 +34,49 @@ class ReplicaHostTest {
     try (ReplicaHost restarted = startHost("b")) {
       appendWhileReading(restarted);
     }
+  }
+
+  @Test
+  void restoresABackupOfARunningReplicaWithoutShorteningALaterOne() throws IOException {
+    cluster.placeReplicas(0, List.of("a"));
+    Path backup = directory.resolve("backup");
+    long backupEnd;
+    try (ReplicaHost host = startHost("a")) {
+      for (int round = 0; round < 2; round++) {
+        appendAndTrim(host);
+        ReplicaBackup.copyPartition(cluster.connectNode("client", directory).cluster(), 0, backup);
+      }
+      backupEnd = log.getEnd(0).sequence();
+      appendAndTrim(host);
+    }
+    ReplicaBackup.restorePartition(backup, 0, directory.resolve("a"));
+    try (ReplicaHost host = startHost("a")) {
+      appendAndTrim(host);
+    }
+
+    cluster.disconnectNode("a");
+    cluster.placeReplicas(0, List.of("b"));
+    ReplicaBackup.restorePartition(backup, 0, directory.resolve("b"));
+    ReplicaBackup.permitGap(directory.resolve("b"), 0);
+    try (ReplicaHost host = startHost("b")) {
+      host.awaitPosition(0, log.getEnd(0).position(), TIMEOUT.toMillis()).join();
+      try (ShardSnapshot snapshot = host.acquireSnapshot(0)) {
+        assertThat(TestEvents.readEvents(snapshot, 1))
+            .isEqualTo(TestEvents.listLoggedEvents(log, 0, 1, backupEnd));
+        assertThat(snapshot.findHistory(1))
+            .contains(
+                new History(0, List.of(new SequenceRange(backupEnd, log.getEnd(0).sequence()))));
+      }
+    }
+  }
+
+  private void appendAndTrim(ReplicaHost host) {
+    appendWhileReading(host);
+    Conditions.waitUntil(
+        "the replica has published its progress",
+        TIMEOUT,
+        () -> cluster.findProgress("a", 0).orElseThrow().checkpoint().equals(log.getEnd(0)));
+    cluster.trimLog(0);
   }
 
   private ReplicaHost startHost(String name) {

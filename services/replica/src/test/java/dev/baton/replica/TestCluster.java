@@ -9,10 +9,14 @@ import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
+import dev.baton.log.SequenceRange;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
@@ -57,6 +61,12 @@ public final class TestCluster implements RpcClient {
   private final Map<String, Router> routers = new ConcurrentHashMap<>();
   private final AtomicInteger activeCallCount = new AtomicInteger();
 
+  /** While set, cursors return nothing and are never fresh. */
+  public volatile boolean isLogUnreachable;
+
+  /** Cursors skip the batches that start in this range. */
+  public volatile SequenceRange abandonedRange = new SequenceRange(0, 0);
+
   public TestCluster(String clusterId, int partitionCount) {
     putEntry(
         Tables.SETTINGS,
@@ -77,6 +87,36 @@ public final class TestCluster implements RpcClient {
         null,
         router,
         new NodeHealth());
+  }
+
+  public void setFeatureLevel(int level) {
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            current ->
+                new ClusterSettings(
+                    current.orElseThrow().clusterId(),
+                    current.orElseThrow().partitionCount(),
+                    0,
+                    "blue",
+                    level))
+        .join();
+  }
+
+  public void limitEnvironment(int environmentId, EnvironmentLimits limits) {
+    putEntry(
+        Tables.ENVIRONMENTS,
+        Table.formatKey(environmentId),
+        new Environment(environmentId, "limited", List.of(0), List.of()).withLimits(limits));
+  }
+
+  /** Deletes a dataset in partition 0, or the environment if {@code dataset} is null. */
+  public Deletion deleteEvents(int environmentId, String dataset, long endSequence) {
+    Deletion deletion =
+        new Deletion(environmentId, "deleted", dataset, Map.of(0, endSequence), 0, null);
+    putEntry(Tables.DELETIONS, deletion.key(), deletion);
+    return deletion;
   }
 
   public void disconnectNode(String name) {
@@ -140,7 +180,7 @@ public final class TestCluster implements RpcClient {
 
       @Override
       public PartitionCursor openCursor(int partition, Checkpoint from) {
-        return new RetainedCursor(log.openCursor(partition, from), partition, from);
+        return new RetainedCursor(log, partition, from);
       }
     };
   }
@@ -167,18 +207,31 @@ public final class TestCluster implements RpcClient {
   }
 
   private final class RetainedCursor implements PartitionCursor {
-    private final PartitionCursor cursor;
+    private final PartitionedLog log;
     private final int partition;
+    private volatile PartitionCursor cursor;
     private volatile Checkpoint checkpoint;
 
-    RetainedCursor(PartitionCursor cursor, int partition, Checkpoint from) {
-      this.cursor = cursor;
+    RetainedCursor(PartitionedLog log, int partition, Checkpoint from) {
+      this.log = log;
+      this.cursor = log.openCursor(partition, from);
       this.partition = partition;
       this.checkpoint = from;
     }
 
     @Override
     public CompletableFuture<ReadResult> readNext() {
+      if (isLogUnreachable) {
+        // The discarded read only takes time.
+        return cursor
+            .readNext()
+            .thenCompose(_ -> cursor.readNext())
+            .thenApply(_ -> {
+              cursor.close();
+              cursor = log.openCursor(partition, checkpoint);
+              return new ReadResult(List.of(), List.of(), checkpoint, ReadResult.NEVER_FRESH);
+            });
+      }
       if (checkpoint.position().compareTo(getLogStart(partition).position()) < 0) {
         return CompletableFuture.failedFuture(
             new LogMismatchException("the log was trimmed past " + checkpoint));
@@ -187,7 +240,15 @@ public final class TestCluster implements RpcClient {
           .readNext()
           .thenApply(result -> {
             checkpoint = result.checkpoint();
-            return result;
+            return new ReadResult(
+                result.batches().stream()
+                    .filter(batch ->
+                        batch.firstSequence() < abandonedRange.firstSequence()
+                            || batch.firstSequence() >= abandonedRange.endSequence())
+                    .toList(),
+                result.boundaries(),
+                result.checkpoint(),
+                result.freshAsOfMs());
           });
     }
 

@@ -9,6 +9,7 @@ import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.LongStream;
 
 /** Batches whose rows carry their own sequence, and the comparison of a snapshot with the log. */
@@ -22,10 +23,16 @@ public final class TestEvents {
 
   private TestEvents() {}
 
+  public static String getDataset(long sequence) {
+    return sequence % 2 == 0 ? "even" : "odd";
+  }
+
   public static Batch createBatch(int environmentId, long firstSequence, int eventCount) {
     BlockBuilder builder = new BlockBuilder();
-    builder.setDataset(FIELD, 0, FIELD.length);
+
     for (long sequence = firstSequence; sequence < firstSequence + eventCount; sequence++) {
+      byte[] dataset = getDataset(sequence).toUpperCase(Locale.ROOT).getBytes(UTF_8);
+      builder.setDataset(dataset, 0, dataset.length);
       builder.beginRow();
       builder.setTimeNs(sequence);
       builder.putLong(builder.resolveField(FIELD), sequence);

@@ -4,7 +4,9 @@ import dev.baton.common.StoredFormat;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
 import dev.baton.replica.RowAddresses;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 
 /** The addresses of a block's rows, as one fixed-size entry for each batch. */
@@ -27,13 +29,37 @@ final class BatchAddresses implements RowAddresses {
 
   static BatchAddresses ofBatch(LoggedBatch batch) {
     return new BatchAddresses(
-        ByteBuffer.allocate(ENTRY_BYTES)
-            .putInt(0)
-            .putLong(batch.firstSequence())
-            .putInt(batch.position().epoch())
-            .putLong(batch.position().offset())
-            .array(),
-        batch.batch().eventCount());
+        encodeEntry(0, batch.firstSequence(), batch.position()), batch.batch().eventCount());
+  }
+
+  /**
+   * Returns the addresses of some {@code rows}, with an entry for each run of consecutive ones in a
+   * batch.
+   */
+  static BatchAddresses ofRows(RowAddresses source, BitSet rows) {
+    ByteArrayOutputStream entries = new ByteArrayOutputStream();
+    int rowCount = 0;
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      long sequence = source.getSequence(row);
+      Position position = source.getPosition(row);
+      if (row == 0
+          || !rows.get(row - 1)
+          || source.getSequence(row - 1) != sequence - 1
+          || !source.getPosition(row - 1).equals(position)) {
+        entries.writeBytes(encodeEntry(rowCount, sequence, position));
+      }
+      rowCount++;
+    }
+    return new BatchAddresses(entries.toByteArray(), rowCount);
+  }
+
+  private static byte[] encodeEntry(int firstRow, long firstSequence, Position position) {
+    return ByteBuffer.allocate(ENTRY_BYTES)
+        .putInt(firstRow)
+        .putLong(firstSequence)
+        .putInt(position.epoch())
+        .putLong(position.offset())
+        .array();
   }
 
   static BatchAddresses concatenate(List<BatchAddresses> parts) {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -21,11 +23,18 @@ final class DataFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFile.class);
   private static final int VERIFY_BUFFER_BYTES = 128 << 10;
 
+  /** Enough for a million environments. A damaged length must not exhaust the heap. */
+  private static final int MAX_DIRECTORY_BYTES = 32 << 20;
+
   private final FileInfo info;
   private final String path;
   private final ShardDirectory.InputFile input;
   private final EnvironmentDirectory environments;
+  private final long directoryOffset;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** By environment ID: the latest filter that is known to keep all of its events here. */
+  private final Map<Integer, EventFilter> passedFilters = new ConcurrentHashMap<>();
 
   /** Opens the file with one reference. */
   DataFile(ShardDirectory directory, FileInfo info) throws IOException {
@@ -39,8 +48,11 @@ final class DataFile implements AutoCloseable {
     try {
       long trailerOffset = info.sizeBytes() - Integer.BYTES;
       int length = ByteBuffer.wrap(readRange(trailerOffset, Integer.BYTES)).getInt();
-      this.environments = new EnvironmentDirectory(readRange(trailerOffset - length, length), path);
-    } catch (CorruptDataException e) {
+      this.directoryOffset = trailerOffset - length;
+      this.environments =
+          new EnvironmentDirectory(
+              readRange(directoryOffset, Math.min(length, MAX_DIRECTORY_BYTES)), path);
+    } catch (RuntimeException e) {
       input.close();
       throw e;
     }
@@ -54,31 +66,131 @@ final class DataFile implements AutoCloseable {
     return environments.listEnvironmentIds();
   }
 
-  List<EncodedBlock> listBlocks(BlockFilter filter) {
+  /** Returns the matching blocks without the rows that {@code kept} does not select. */
+  List<EncodedBlock> listBlocks(BlockFilter filter, EventFilter kept) {
+    if (kept.firstSequence() >= info.content().endSequence()) {
+      return List.of();
+    }
+    List<EncodedBlock> blocks = listBlocks(filter);
+    return isKnownToPass(filter.environmentId(), kept)
+        ? blocks
+        : simplifyFilter(kept).filterBlocks(blocks);
+  }
+
+  private List<EncodedBlock> listBlocks(BlockFilter filter) {
     EnvironmentDirectory.Entry entry = environments.findEntry(filter.environmentId());
     if (entry == null
         || info.content().endSequence() <= filter.fromSequence()
         || !filter.overlapsTimes(entry.minTimeNs(), entry.maxTimeNs())) {
       return List.of();
     }
-    return IndexEntry.parseIndex(readRange(entry.indexOffset(), entry.indexLength()), path).stream()
+    return readIndex(filter.environmentId()).stream()
         .<EncodedBlock>map(FileBlock::new)
         .filter(filter::isMatch)
         .toList();
   }
 
+  /** Returns true only if {@code kept} selects all events of the environment. Reads nothing. */
+  boolean isKnownToPass(int environmentId, EventFilter kept) {
+    EventFilter filter = simplifyFilter(kept);
+    return filter.equals(EventFilter.ALL)
+        || environments.getSizeBytes(environmentId) == 0
+        || passedFilters.getOrDefault(environmentId, EventFilter.ALL).implies(filter);
+  }
+
+  /**
+   * Returns whether {@code kept} selects all events of the environment, and remembers a positive
+   * result.
+   */
+  boolean passesFilter(int environmentId, EventFilter kept) {
+    if (isKnownToPass(environmentId, kept)) {
+      return true;
+    }
+    EventFilter filter = simplifyFilter(kept);
+    List<EncodedBlock> blocks = listBlocks(BlockFilter.ofEnvironment(environmentId));
+    boolean passes = filter.filterBlocks(blocks).equals(blocks);
+    if (passes) {
+      passedFilters.put(environmentId, filter);
+    }
+    return passes;
+  }
+
+  private EventFilter simplifyFilter(EventFilter kept) {
+    return kept.simplifyFrom(info.content().firstSequence());
+  }
+
+  /**
+   * Returns the bytes of an environment's blocks that end after {@code fromSequence}. It may read
+   * an index.
+   */
+  long measureBytes(int environmentId, long fromSequence) {
+    if (fromSequence <= info.content().firstSequence()) {
+      return environments.getSizeBytes(environmentId);
+    }
+    return fromSequence >= info.content().endSequence()
+        ? 0
+        : readIndex(environmentId).stream()
+            .filter(entry -> entry.endSequence() > fromSequence)
+            .mapToLong(IndexEntry::sizeBytes)
+            .sum();
+  }
+
+  List<IndexEntry> readIndex(int environmentId) {
+    EnvironmentDirectory.Entry entry = environments.findEntry(environmentId);
+    return entry == null
+        ? List.of()
+        : IndexEntry.parseIndex(readRange(entry.indexOffset(), entry.indexLength()), path);
+  }
+
   /** Reads the whole file, and compares it with the checksum in the manifest. */
   void verifyChecksum() {
+    verifyPrefix(info.sizeBytes(), info.checksum());
+  }
+
+  /** Returns false for a file of release 0.1.0. */
+  boolean hasLabel() {
+    try {
+      FileLabel.parse(readLabelBytes(), path);
+      return true;
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the label after it has verified the file against it. A file without one fails as
+   * corrupt.
+   */
+  FileLabel readVerifiedLabel() {
+    byte[] stored = readLabelBytes();
+    FileLabel label = FileLabel.parse(stored, path);
+    verifyPrefix(directoryOffset - Integer.BYTES - stored.length, label.checksum());
+    return label;
+  }
+
+  private byte[] readLabelBytes() {
+    long lengthOffset = directoryOffset - Integer.BYTES;
+    int length =
+        Math.min(
+            ByteBuffer.wrap(readRange(lengthOffset, Integer.BYTES)).getInt(), FileLabel.MAX_BYTES);
+    return readRange(lengthOffset - length, length);
+  }
+
+  private void verifyPrefix(long prefixBytes, int expectedChecksum) {
+    if (computeChecksum(prefixBytes) != expectedChecksum) {
+      throw new CorruptDataException(path + " fails its checksum");
+    }
+  }
+
+  int computeChecksum(long prefixBytes) {
     CRC32C checksum = new CRC32C();
-    byte[] buffer = new byte[(int) Math.min(VERIFY_BUFFER_BYTES, info.sizeBytes())];
-    for (long offset = 0; offset < info.sizeBytes(); offset += buffer.length) {
-      int length = (int) Math.min(buffer.length, info.sizeBytes() - offset);
+    byte[] buffer = new byte[(int) Math.min(VERIFY_BUFFER_BYTES, prefixBytes)];
+    for (long offset = 0; offset < prefixBytes; offset += buffer.length) {
+      int length = (int) Math.min(buffer.length, prefixBytes - offset);
       readFully(input, path, offset, buffer, length);
       checksum.update(buffer, 0, length);
     }
-    if ((int) checksum.getValue() != info.checksum()) {
-      throw new CorruptDataException(path + " fails its checksum");
-    }
+    return (int) checksum.getValue();
   }
 
   byte[] readRange(long offset, int length) {

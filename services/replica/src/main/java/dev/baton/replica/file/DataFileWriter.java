@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,11 @@ final class DataFileWriter {
    * Without a {@code merger} they are copied.
    */
   static FileInfo writeLogBlocks(
-      PendingFile file, List<LogBlock> blocks, @Nullable FileMerger merger, long wallClockMs)
+      PendingFile file,
+      List<LogBlock> blocks,
+      IntFunction<EventFilter> filters,
+      @Nullable FileMerger merger,
+      long wallClockMs)
       throws IOException {
     SortedMap<Integer, List<LogBlock>> byEnvironment =
         blocks.stream()
@@ -34,10 +39,14 @@ final class DataFileWriter {
                 Collectors.groupingBy(LogBlock::environmentId, TreeMap::new, Collectors.toList()));
     DataFileWriter writer = new DataFileWriter(file);
     for (Map.Entry<Integer, List<LogBlock>> environment : byEnvironment.entrySet()) {
+      // Only whole blocks are omitted: a flush must not fail because it cannot decode one.
+      long firstSequence = filters.apply(environment.getKey()).firstSequence();
+      List<EncodedBlock> kept = new ArrayList<>(environment.getValue());
+      kept.removeIf(block -> block.endSequence() <= firstSequence);
       if (merger != null) {
-        merger.writeEnvironment(environment.getKey(), List.copyOf(environment.getValue()), writer);
+        merger.writeEnvironment(environment.getKey(), kept, writer);
       } else {
-        writer.copyBlocks(environment.getValue());
+        writer.copyBlocks(kept);
         writer.endEnvironment(environment.getKey());
       }
     }
@@ -65,10 +74,11 @@ final class DataFileWriter {
     file.appendBytes(addressBytes);
   }
 
-  /**
-   * Assigns the blocks since the previous call, of which there is at least one, to an environment.
-   */
+  /** Assigns the blocks since the previous call, if there are any, to an environment. */
   void endEnvironment(int environmentId) throws IOException {
+    if (index.isEmpty()) {
+      return;
+    }
     byte[] indexBytes = IndexEntry.encodeIndex(index);
     environments.add(
         new EnvironmentDirectory.Entry(
@@ -82,9 +92,13 @@ final class DataFileWriter {
   }
 
   FileInfo finishFile(FileInfo.Content content) throws IOException {
-    byte[] directory = EnvironmentDirectory.encodeEntries(environments);
-    file.appendBytes(directory);
-    file.appendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(directory.length).array());
+    appendWithLength(file.createLabel(content).toBytes());
+    appendWithLength(EnvironmentDirectory.encodeEntries(environments));
     return file.finishFile(content);
+  }
+
+  private void appendWithLength(byte[] section) throws IOException {
+    file.appendBytes(section);
+    file.appendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(section.length).array());
   }
 }

@@ -41,12 +41,29 @@ final class EnvironmentDirectory {
     return IntStream.range(0, countEntries()).map(this::getEnvironmentId);
   }
 
+  /** Returns the size of an environment's blocks, addresses and index, or 0 if it has none. */
+  long getSizeBytes(int environmentId) {
+    int index = findIndex(environmentId);
+    return index < 0 ? 0 : getEndOffset(index) - (index == 0 ? 0 : getEndOffset(index - 1));
+  }
+
   @Nullable Entry findEntry(int environmentId) {
+    int index = findIndex(environmentId);
+    return index < 0 ? null : getEntry(index);
+  }
+
+  private int findIndex(int environmentId) {
     int index =
         BinarySearch.findFirstMatch(countEntries(), i -> getEnvironmentId(i) >= environmentId);
-    if (index == countEntries() || getEnvironmentId(index) != environmentId) {
-      return null;
-    }
+    return index < countEntries() && getEnvironmentId(index) == environmentId ? index : -1;
+  }
+
+  private long getEndOffset(int index) {
+    Entry entry = getEntry(index);
+    return entry.indexOffset + entry.indexLength;
+  }
+
+  private Entry getEntry(int index) {
     ByteBuffer input = entries.slice(index * ENTRY_BYTES, ENTRY_BYTES);
     return new Entry(
         input.getInt(), input.getLong(), input.getInt(), input.getLong(), input.getLong());

@@ -21,7 +21,11 @@ public record FileInfo(long id, long sizeBytes, int checksum, Content content) {
    * @param arrivalTimeMs when its last event arrived, by the later of the writer's and the
    *     replica's clocks
    */
-  public record Content(long firstSequence, long endSequence, int level, long arrivalTimeMs) {}
+  public record Content(long firstSequence, long endSequence, int level, long arrivalTimeMs) {
+    public SequenceSet toSequences() {
+      return SequenceSet.of(firstSequence, endSequence);
+    }
+  }
 
   static String formatName(long id) {
     return id + NAME_SUFFIX;

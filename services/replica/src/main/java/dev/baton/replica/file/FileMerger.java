@@ -4,9 +4,11 @@ import dev.baton.block.Block;
 import dev.baton.block.BlockHeader;
 import dev.baton.block.BlockMerger;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,22 +27,27 @@ public final class FileMerger {
   private final BlockMerger merger = new BlockMerger();
 
   /**
-   * Writes the events of {@code inputs}, which are consecutive, to {@code output} and finishes it.
+   * Writes the events of {@code inputs}, which are consecutive, that {@code filters} keep, and
+   * finishes {@code output}. The caller has verified the inputs, so that no damaged block gets a
+   * valid file checksum.
    */
-  FileInfo mergeFiles(List<DataFile> inputs, PendingFile output) throws IOException {
+  FileInfo mergeFiles(
+      List<DataFile> inputs,
+      IntFunction<EventFilter> filters,
+      PendingFile output,
+      FileInfo.Content content)
+      throws IOException {
     DataFileWriter writer = new DataFileWriter(output);
     for (int environmentId :
         inputs.stream().flatMapToInt(DataFile::listEnvironmentIds).distinct().sorted().toArray()) {
-      BlockFilter filter = new BlockFilter(environmentId, 0, Long.MIN_VALUE, Long.MAX_VALUE);
-      List<EncodedBlock> blocks =
-          inputs.stream().flatMap(input -> input.listBlocks(filter).stream()).toList();
-      writeEnvironment(environmentId, blocks, writer);
+      BlockFilter filter = BlockFilter.ofEnvironment(environmentId);
+      EventFilter kept = filters.apply(environmentId);
+      writeEnvironment(
+          environmentId,
+          inputs.stream().flatMap(input -> input.listBlocks(filter, kept).stream()).toList(),
+          writer);
     }
-    FileInfo.Content first = inputs.getFirst().info().content();
-    FileInfo.Content last = inputs.getLast().info().content();
-    return writer.finishFile(
-        new FileInfo.Content(
-            first.firstSequence(), last.endSequence(), first.level() + 1, last.arrivalTimeMs()));
+    return writer.finishFile(content);
   }
 
   /** Writes all {@code blocks} of one environment. */
@@ -63,11 +70,11 @@ public final class FileMerger {
     try {
       fillMerger(blocks, addresses);
       group = merger.build();
-    } catch (CorruptDataException e) {
+    } catch (CorruptDataException | UnsupportedVersionException e) {
       if (addresses.isEmpty()) {
         throw e;
       }
-      // Input files have passed their checksums, so the block was already damaged in the log.
+      // Input files have passed their checksums, so the block was as unreadable in the log.
       LOG.error("Copying {} blocks without merging them: {}", addresses.size(), e.getMessage());
       writer.copyBlocks(blocks.subList(0, addresses.size()));
       return addresses.size();

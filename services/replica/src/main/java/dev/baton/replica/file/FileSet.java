@@ -1,13 +1,15 @@
 package dev.baton.replica.file;
 
 import dev.baton.common.ConflictException;
-import dev.baton.common.CorruptDataException;
+import dev.baton.log.SequenceRange;
 import dev.baton.replica.StoredBlock;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One manifest with its files open. Reference-counted: each holder closes it once. Thread-safe. */
@@ -25,7 +27,7 @@ public final class FileSet implements AutoCloseable {
         DataFile shared = previous == null ? null : previous.files.get(info);
         files.put(info, shared == null ? new DataFile(directory, info) : shared.addReference());
       }
-    } catch (IOException | CorruptDataException e) {
+    } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
@@ -36,8 +38,64 @@ public final class FileSet implements AutoCloseable {
   }
 
   /** Returns the matching blocks of a file in sequence order, for which it may read an index. */
-  public List<? extends StoredBlock> listBlocks(FileInfo info, BlockFilter filter) {
-    return getFile(info).listBlocks(filter);
+  public List<? extends StoredBlock> listBlocks(
+      FileInfo info, BlockFilter filter, EventFilter kept) {
+    return getFile(info).listBlocks(filter, kept);
+  }
+
+  /**
+   * Returns true only if no file has an event of the environment that {@code kept} does not select.
+   * Reads nothing.
+   */
+  public boolean isKnownToPass(int environmentId, EventFilter kept) {
+    return files.values().stream().allMatch(file -> file.isKnownToPass(environmentId, kept));
+  }
+
+  /**
+   * Returns, by environment ID, the bytes that remain once the events below each one's start are
+   * erased.
+   */
+  public Map<Integer, Long> measureBytes(IntFunction<EventFilter> filters) {
+    Map<Integer, Long> sizes = new TreeMap<>();
+    for (FileInfo info : manifest.files()) {
+      DataFile file = getFile(info);
+      file.listEnvironmentIds()
+          .forEach(id ->
+              sizes.merge(id, file.measureBytes(id, filters.apply(id).firstSequence()), Long::sum));
+    }
+    return sizes;
+  }
+
+  /**
+   * Returns the lowest start, not below {@code fromSequence}, that leaves an environment at most
+   * {@code maxBytes}.
+   */
+  public long findStartWithin(int environmentId, long fromSequence, long maxBytes) {
+    long remainingBytes = maxBytes;
+    for (FileInfo info : manifest.files().reversed()) {
+      long fileBytes = getFile(info).measureBytes(environmentId, fromSequence);
+      if (fileBytes <= remainingBytes) {
+        remainingBytes -= fileBytes;
+        continue;
+      }
+      for (IndexEntry block : getFile(info).readIndex(environmentId).reversed()) {
+        remainingBytes -= block.sizeBytes();
+        if (remainingBytes < 0) {
+          return Math.max(fromSequence, block.endSequence());
+        }
+      }
+    }
+    return fromSequence;
+  }
+
+  /** Returns false only if the environment has no event in {@code range}. Reads nothing. */
+  public boolean mayHaveEvents(int environmentId, SequenceRange range) {
+    return !range.isEmpty()
+        && files.values().stream()
+            .anyMatch(file ->
+                file.info().content().firstSequence() < range.endSequence()
+                    && file.info().content().endSequence() > range.firstSequence()
+                    && file.measureBytes(environmentId, 0) > 0);
   }
 
   /** Returns bytes of a file, or throws {@link ConflictException} if it is not in this set. */

@@ -12,6 +12,11 @@ record IndexEntry(
   private static final StoredFormat FORMAT = new StoredFormat("BIDX", 1);
   private static final int BYTES = 48;
 
+  /** Returns the space that the block, its addresses and this entry take. */
+  long sizeBytes() {
+    return (long) length + addressLength + BYTES;
+  }
+
   static byte[] encodeIndex(List<IndexEntry> entries) {
     ByteBuffer output = ByteBuffer.allocate(entries.size() * BYTES);
     for (IndexEntry entry : entries) {

@@ -1,5 +1,6 @@
 package dev.baton.replica.file;
 
+import dev.baton.common.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,10 @@ import java.util.stream.Stream;
 public record LocalDisk(Path root) implements Disk {
   /** Also bounds the direct buffer that the JDK keeps for each thread that does I/O. */
   private static final int TRANSFER_BYTES = 128 << 10;
+
+  public static LocalDisk ofNode(Path dataDirectory) {
+    return new LocalDisk(dataDirectory.resolve("replicas"));
+  }
 
   @Override
   public List<Integer> listPartitions() throws IOException {
@@ -35,13 +40,7 @@ public record LocalDisk(Path root) implements Disk {
   private static void createDirectory(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       Files.createDirectories(path);
-      syncPath(path.resolve(".."));
-    }
-  }
-
-  private static void syncPath(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
+      DurableFiles.syncPath(path.resolve(".."));
     }
   }
 
@@ -85,7 +84,7 @@ public record LocalDisk(Path root) implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-      syncPath(path);
+      DurableFiles.syncPath(path);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.baton.replica.file;
 import dev.baton.block.Block;
 import dev.baton.block.BlockHeader;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.LoggedBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +28,14 @@ public final class LogBlock extends EncodedBlock {
   }
 
   /**
-   * A block that was damaged before it reached the log is stored as it is, with unbounded times.
-   * Queries of its environment then fail instead of omitting it, and other environments continue.
+   * A block that was damaged before it reached the log, or has a newer version, is stored as it is,
+   * with unbounded times. Queries of its environment then fail instead of omitting it, and other
+   * environments continue.
    */
   private static BlockHeader parseHeader(LoggedBatch logged) {
     try {
       return BlockHeader.parse(logged.batch().payload());
-    } catch (CorruptDataException e) {
+    } catch (CorruptDataException | UnsupportedVersionException e) {
       LOG.error(
           "The batch of environment {} at {} is unreadable: {}",
           logged.batch().environmentId(),
@@ -52,7 +54,7 @@ public final class LogBlock extends EncodedBlock {
     return logged.batch().payload().length + OVERHEAD_BYTES;
   }
 
-  long firstSequence() {
+  public long firstSequence() {
     return logged.firstSequence();
   }
 

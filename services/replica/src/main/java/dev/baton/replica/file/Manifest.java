@@ -1,44 +1,72 @@
 package dev.baton.replica.file;
 
-import dev.baton.common.Json;
-import dev.baton.common.StoredFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
 import dev.baton.metadata.registry.PartitionProgress;
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The durable state of a replica. Its files hold every retained event below the checkpoint.
+ * The state of a replica. A sequence below the checkpoint is in a file, was dropped by retention,
+ * is {@code missing}, or else is in a gap, whose loss was accepted. Version 1 has neither the last
+ * four fields nor a gap after a file.
  *
  * @param lastAppendTimeMs the writer's clock at the last stored batch
- * @param files in sequence order, without gaps
+ * @param files in sequence order
+ * @param firstSequence with {@code environmentStarts}, a copy of the {@link HistoryStarts}
+ * @param missing ranges that await a repair; a manifest that has any is never stored
  */
 public record Manifest(
     String clusterId,
     int partition,
     PartitionProgress progress,
     long lastAppendTimeMs,
-    List<FileInfo> files) {
-  static final String NAME = "manifest";
-
-  private static final String TEMPORARY_NAME = "manifest.tmp";
-  private static final StoredFormat FORMAT = new StoredFormat("BMAN", 1);
-  private static final int MAX_BYTES = 64 << 20;
-
+    List<FileInfo> files,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstSequence,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> environmentStarts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Arrival> arrivals,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SequenceRange> missing) {
   public Manifest {
     long nextSequence = progress.checkpoint().sequence();
     for (FileInfo file : files.reversed()) {
-      if (file.content().endSequence() != nextSequence) {
+      if (file.content().endSequence() > nextSequence) {
         throw new IllegalArgumentException(
-            "%s of partition %d must end at sequence %d".formatted(file, partition, nextSequence));
+            "%s of partition %d must not end after sequence %d"
+                .formatted(file, partition, nextSequence));
       }
       nextSequence = file.content().firstSequence();
     }
   }
 
+  static Manifest createEmpty(String clusterId, int partition) {
+    return new Manifest(
+        clusterId,
+        partition,
+        new PartitionProgress(Checkpoint.START, List.of()),
+        0,
+        List.of(),
+        0,
+        Map.of(),
+        List.of(),
+        List.of());
+  }
+
   public Checkpoint checkpoint() {
     return progress.checkpoint();
+  }
+
+  public HistoryStarts starts() {
+    return new HistoryStarts(firstSequence, environmentStarts);
   }
 
   /** Returns whether the checkpoint is at or after {@code position}. */
@@ -50,26 +78,113 @@ public record Manifest(
     return files.stream().mapToLong(FileInfo::sizeBytes).sum();
   }
 
-  Manifest withFiles(List<FileInfo> newFiles) {
-    return new Manifest(clusterId, partition, progress, lastAppendTimeMs, List.copyOf(newFiles));
+  public boolean isComplete() {
+    return missing.isEmpty();
   }
 
-  static Manifest readFrom(ShardDirectory directory) throws IOException {
-    String source = directory + "/" + NAME;
-    try (ShardDirectory.InputFile input = directory.openFile(NAME)) {
-      byte[] stored = new byte[(int) Math.min(input.getSize(), MAX_BYTES)];
-      DataFile.readFully(input, source, 0, stored, stored.length);
-      return Json.parse(FORMAT.unwrapPayload(stored, source), Manifest.class);
-    }
+  public SequenceSet findStoredSequences() {
+    return new SequenceSet(
+        files.stream()
+            .map(file ->
+                new SequenceRange(file.content().firstSequence(), file.content().endSequence()))
+            .toList());
   }
 
-  /** Replaces the stored manifest. After an exception, either version may survive a crash. */
-  void writeTo(ShardDirectory directory) throws IOException {
-    try (ShardDirectory.OutputFile output = directory.createFile(TEMPORARY_NAME)) {
-      output.appendBytes(FORMAT.wrapPayload(Json.toBytes(this)));
-      output.syncFile();
-    }
-    directory.renameFile(TEMPORARY_NAME, NAME);
-    directory.syncDirectory();
+  public SequenceSet findMissingSequences() {
+    return new SequenceSet(missing);
+  }
+
+  public SequenceSet findGaps() {
+    return SequenceSet.of(firstSequence, checkpoint().sequence())
+        .subtract(findStoredSequences().union(findMissingSequences()));
+  }
+
+  /** Returns whether release 0.1.0 reads this manifest, and with the same meaning. */
+  public boolean fitsVersion1() {
+    long storedFrom =
+        files.isEmpty() ? checkpoint().sequence() : files.getFirst().content().firstSequence();
+    return isComplete()
+        && arrivals.isEmpty()
+        && starts().equals(HistoryStarts.NONE)
+        && findStoredSequences().equals(SequenceSet.of(storedFrom, checkpoint().sequence()));
+  }
+
+  /** Replaces files. The sequences of {@code added} are no longer missing. */
+  Manifest replaceFiles(Collection<FileInfo> removed, List<FileInfo> added) {
+    List<FileInfo> newFiles = new ArrayList<>(files);
+    newFiles.removeAll(removed);
+    newFiles.addAll(added);
+    newFiles.sort(Comparator.comparingLong(file -> file.content().firstSequence()));
+    return new Manifest(
+            clusterId,
+            partition,
+            progress,
+            lastAppendTimeMs,
+            List.copyOf(newFiles),
+            firstSequence,
+            environmentStarts,
+            arrivals,
+            missing)
+        .withMissing(findMissingSequences());
+  }
+
+  /** Removes the files whose events are all below {@code sequence}. */
+  Manifest dropFilesBelow(long sequence) {
+    return replaceFiles(
+        files.stream().filter(file -> file.content().endSequence() <= sequence).toList(),
+        List.of());
+  }
+
+  Manifest withoutDamagedFile(FileInfo file) {
+    return replaceFiles(List.of(file), List.of())
+        .withMissing(findMissingSequences().union(file.content().toSequences()));
+  }
+
+  /**
+   * Declares those of {@code sequences} missing that are neither stored nor dropped, and no others.
+   */
+  Manifest withMissing(SequenceSet sequences) {
+    return new Manifest(
+        clusterId,
+        partition,
+        progress,
+        lastAppendTimeMs,
+        files,
+        firstSequence,
+        environmentStarts,
+        arrivals,
+        sequences
+            .subtract(findStoredSequences())
+            .subtract(SequenceSet.of(0, firstSequence))
+            .ranges());
+  }
+
+  Manifest withProgress(
+      PartitionProgress newProgress, long appendTimeMs, List<Arrival> newArrivals) {
+    return new Manifest(
+        clusterId,
+        partition,
+        newProgress,
+        appendTimeMs,
+        files,
+        firstSequence,
+        environmentStarts,
+        newArrivals,
+        missing);
+  }
+
+  Manifest mergeStarts(HistoryStarts other) {
+    HistoryStarts merged = starts().mergeWith(other);
+    return new Manifest(
+            clusterId,
+            partition,
+            progress,
+            lastAppendTimeMs,
+            files,
+            merged.firstSequence(),
+            merged.environmentStarts(),
+            arrivals,
+            missing)
+        .dropFilesBelow(merged.firstSequence());
   }
 }

@@ -4,19 +4,29 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 
-/** A data file that is being written. Closing it before {@link #finishFile} deletes it. */
+/**
+ * A data file that is being written, under a temporary name. Closing it before {@link #finishFile}
+ * deletes it.
+ */
 public final class PendingFile implements Closeable {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
   private final ShardDirectory directory;
+  private final String clusterId;
+  private final int partition;
   private final long id;
   private final ShardDirectory.OutputFile output;
   private final CRC32C checksum = new CRC32C();
   private long sizeBytes;
   private boolean isFinished;
 
-  PendingFile(ShardDirectory directory, long id) throws IOException {
+  PendingFile(ShardDirectory directory, String clusterId, int partition, long id)
+      throws IOException {
+    this.clusterId = clusterId;
+    this.partition = partition;
     this.directory = directory;
     this.id = id;
-    this.output = directory.createFile(FileInfo.formatName(id));
+    this.output = directory.createFile(id + TEMPORARY_SUFFIX);
   }
 
   public long sizeBytes() {
@@ -33,9 +43,14 @@ public final class PendingFile implements Closeable {
     sizeBytes += bytes.length;
   }
 
+  FileLabel createLabel(FileInfo.Content content) {
+    return new FileLabel(clusterId, partition, content, checksum());
+  }
+
   /** Makes the file's content and name durable, so that a manifest may list it. */
   public FileInfo finishFile(FileInfo.Content content) throws IOException {
     output.syncFile();
+    directory.renameFile(id + TEMPORARY_SUFFIX, FileInfo.formatName(id));
     directory.syncDirectory();
     isFinished = true;
     return new FileInfo(id, sizeBytes, checksum(), content);
@@ -45,6 +60,7 @@ public final class PendingFile implements Closeable {
   public void close() throws IOException {
     try (output) {
       if (!isFinished) {
+        directory.deleteFile(id + TEMPORARY_SUFFIX);
         directory.deleteFile(FileInfo.formatName(id));
       }
     }

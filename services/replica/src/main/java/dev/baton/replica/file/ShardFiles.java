@@ -2,13 +2,10 @@ package dev.baton.replica.file;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.Feature;
 import dev.baton.common.UnavailableException;
-import dev.baton.log.Checkpoint;
-import dev.baton.log.EpochBoundary;
-import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.common.UnsupportedVersionException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,45 +13,45 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The durable state of one replica. Every change is one manifest commit, so the files always match
- * the checkpoint. Thread-safe: methods that declare {@link IOException} block, and write data files
- * outside the lock that orders commits. A change that another one has overtaken throws {@link
- * ConflictException}.
+ * The state of one replica. Every change is one manifest commit, so the files always match the
+ * checkpoint. While events are missing, changes stay in memory and no file is deleted; a restart
+ * returns to the stored manifest, and finds the repair's files among the unlisted ones.
+ *
+ * <p>Thread-safe: methods that declare {@link IOException} block. A change that another one has
+ * overtaken throws {@link ConflictException}.
  */
 public final class ShardFiles {
-  /** An operator creates this file to let a replica whose events are lost start from the log. */
-  public static final String ACCEPT_LOSS_NAME = "accept-data-loss";
-
   private static final Logger LOG = LoggerFactory.getLogger(ShardFiles.class);
 
-  /** Data files leave this space free, so that retention can still commit a manifest. */
-  private static final long RESERVED_BYTES = 4 << 20;
+  /** New events leave this space free, so that retention can still rewrite files and commit. */
+  static final long RESERVED_BYTES = 4 << 20;
 
-  private final Disk disk;
-  private final String clusterId;
+  final UnlistedFiles unlistedFiles = new UnlistedFiles();
+
+  private final ShardStorage storage;
   private final int partition;
   private final AtomicLong lastFileId = new AtomicLong();
   private final Set<FileInfo> unverifiedFiles = ConcurrentHashMap.newKeySet();
 
   /**
-   * Files that a durable manifest may list; each is deleted after a commit that does not list it.
+   * Intact files that a stored manifest may list; each is deleted after a commit that replaces or
+   * drops it.
    */
   private final Set<String> listedNames = new TreeSet<>();
 
-  private boolean isLoaded;
+  private volatile boolean isLoaded;
+  private volatile @Nullable String damage;
 
-  /** Null while the replica has no valid state. */
+  /** Null while the replica has no valid manifest. */
   private volatile @Nullable FileSet current;
 
-  public ShardFiles(Disk disk, String clusterId, int partition) {
-    this.disk = disk;
-    this.clusterId = clusterId;
+  public ShardFiles(ShardStorage storage, int partition) {
+    this.storage = storage;
     this.partition = partition;
   }
 
@@ -62,14 +59,41 @@ public final class ShardFiles {
     return partition;
   }
 
-  /** Returns the committed manifest, unless the files are absent, corrupt or not yet loaded. */
+  /** Returns whether manifests and answers may carry starts and gaps. */
+  public boolean recordsHistory() {
+    return storage.features().isEnabled(Feature.REPLICA_HISTORY);
+  }
+
+  /** Returns the present manifest, unless it is absent, corrupt or not yet loaded. */
   public Optional<Manifest> findManifest() {
     return Optional.ofNullable(current).map(FileSet::manifest);
   }
 
+  /** Returns the manifest if no event is missing. It is then the stored one. */
+  public Optional<Manifest> findCompleteManifest() {
+    return findManifest().filter(Manifest::isComplete);
+  }
+
+  /** Returns the present manifest, or throws {@link UnavailableException}. */
+  public Manifest getManifest() {
+    return getCurrent().manifest();
+  }
+
+  /** Returns the latest damage that is neither repaired nor accepted. */
+  public Optional<String> findDamage() {
+    return Optional.ofNullable(damage);
+  }
+
+  /** Returns which events of an environment are kept. */
+  public EventFilter getFilter(int environmentId) {
+    return storage
+        .decisions()
+        .getFilter(partition, environmentId)
+        .raiseStart(getManifest().starts().getStart(environmentId));
+  }
+
   /**
-   * Returns the committed files, which the caller must close, or throws {@link
-   * UnavailableException}.
+   * Returns the present files, which the caller must close, or throws {@link UnavailableException}.
    */
   public FileSet acquireFiles() {
     while (true) {
@@ -81,165 +105,74 @@ public final class ShardFiles {
   }
 
   /**
-   * Reads the stored state, once. Corrupt files stay on disk until a replacement is committed.
-   * Throws {@link ConflictException} if they belong to another cluster.
+   * Returns true only if no file on disk has an event of the environment that {@code kept} rejects.
+   * Waits for a running commit.
+   */
+  public synchronized boolean isErased(int environmentId, EventFilter kept) {
+    FileSet files = current;
+    return isLoaded
+        && unlistedFiles.isEmpty()
+        && listedNames.size() == (files == null ? 0 : files.manifest().files().size())
+        && (files == null || files.isKnownToPass(environmentId, kept));
+  }
+
+  /**
+   * Reads the stored state, once. It changes nothing if it throws {@link ConflictException} for
+   * another cluster's files, or {@link UnsupportedVersionException}.
    */
   public synchronized void loadFiles() throws IOException {
     if (isLoaded) {
       return;
     }
 
-    ShardLoader loader = new ShardLoader(disk.openDirectory(partition), clusterId, partition);
-    for (long id : loader.listFileIds()) {
-      listedNames.add(FileInfo.formatName(id));
+    ShardLoader loader = createLoader();
+    for (long id : loader.listFileIds(FileInfo.NAME_SUFFIX)) {
+      unlistedFiles.addUnread(id);
       lastFileId.accumulateAndGet(id, Math::max);
     }
+    Optional<Manifest> stored = Optional.empty();
     try {
-      Optional<Manifest> manifest = loader.readManifest();
-      if (manifest.isPresent()) {
-        setCurrent(loader.openFiles(manifest.get(), unverifiedFiles));
-        deleteUnlistedFiles(loader.directory(), manifest.get().files());
-      }
+      stored = loader.readManifest();
     } catch (CorruptDataException e) {
-      invalidateFiles(e);
+      recordDamage(e);
+    }
+    if (stored.isPresent()) {
+      openFiles(loader, stored.get());
+    }
+    for (long id : loader.listFileIds(PendingFile.TEMPORARY_SUFFIX)) {
+      loader.directory().deleteFile(id + PendingFile.TEMPORARY_SUFFIX);
     }
     isLoaded = true;
   }
 
-  /**
-   * Stores {@code blocks}, which are all batches between the committed checkpoint and {@code end}.
-   * With a {@code merger} they become row groups at once.
-   */
-  public void appendBlocks(
-      List<LogBlock> blocks,
-      Checkpoint end,
-      List<EpochBoundary> boundaries,
-      @Nullable FileMerger merger,
-      long wallClockMs)
-      throws IOException {
-    List<FileInfo> added =
-        blocks.isEmpty() ? List.of() : List.of(writeBlocks(blocks, merger, wallClockMs));
-    commitChange(
-        added,
-        manifest ->
-            new Manifest(
-                clusterId,
-                partition,
-                manifest.progress().advanceTo(end, boundaries),
-                blocks.isEmpty() ? manifest.lastAppendTimeMs() : blocks.getLast().appendTimeMs(),
-                Stream.concat(manifest.files().stream(), added.stream()).toList()));
-  }
-
-  private FileInfo writeBlocks(List<LogBlock> blocks, @Nullable FileMerger merger, long wallClockMs)
-      throws IOException {
-    try (PendingFile file = createFile(blocks.stream().mapToLong(LogBlock::heapBytes).sum())) {
-      return DataFileWriter.writeLogBlocks(file, blocks, merger, wallClockMs);
+  private void openFiles(ShardLoader loader, Manifest stored) throws IOException {
+    stored.files().forEach(file -> lastFileId.accumulateAndGet(file.id(), Math::max));
+    Manifest intact = stored;
+    for (var damaged : loader.findDamagedFiles(stored, unverifiedFiles).entrySet()) {
+      intact = unlistDamagedFile(intact, damaged.getKey(), damaged.getValue());
     }
-  }
-
-  /** Replaces {@code inputs}, which are consecutive, with one merged file. */
-  public void mergeFiles(List<FileInfo> inputs, FileMerger merger) throws IOException {
-    FileInfo merged;
-    try (FileSet files = acquireFiles();
-        PendingFile output = createFile(inputs.stream().mapToLong(FileInfo::sizeBytes).sum())) {
-      // Otherwise a damaged block could be copied into a file with a valid checksum.
-      inputs.forEach(this::verifyFile);
-      merged = merger.mergeFiles(inputs.stream().map(files::getFile).toList(), output);
-    }
-    commitChange(
-        List.of(merged),
-        manifest -> {
-          List<FileInfo> files = new ArrayList<>(manifest.files());
-          int start = Collections.indexOfSubList(files, inputs);
-          if (start < 0) {
-            throw new ConflictException("the inputs of a merge were removed");
-          }
-          files.subList(start, start + inputs.size()).clear();
-          files.add(start, merged);
-          return manifest.withFiles(files);
-        });
-  }
-
-  /** Deletes the files whose events are all below {@code sequence}. */
-  public void dropFilesBelow(long sequence) throws IOException {
-    commitChange(
-        List.of(),
-        manifest ->
-            manifest.withFiles(
-                manifest.files().stream()
-                    .filter(file -> file.content().endSequence() > sequence)
-                    .toList()));
+    setCurrent(new FileSet(loader.directory(), intact, null));
   }
 
   /** Starts a data file of about {@code expectedBytes}, unless the disk is too full for it. */
-  public PendingFile createFile(long expectedBytes) throws IOException {
-    ShardDirectory directory = disk.openDirectory(partition);
+  PendingFile createFile(long expectedBytes) throws IOException {
+    ShardDirectory directory = openDirectory();
     long usableBytes = directory.getUsableBytes();
     if (usableBytes < expectedBytes + RESERVED_BYTES) {
       throw new IOException(
           "the disk is full: %s has %d usable bytes and needs %d"
               .formatted(directory, usableBytes, expectedBytes + RESERVED_BYTES));
     }
-    return new PendingFile(directory, lastFileId.incrementAndGet());
-  }
-
-  /** Deletes a finished file that was never passed to a commit. */
-  public void discardFile(FileInfo file) throws IOException {
-    disk.openDirectory(partition).deleteFile(file.name());
-  }
-
-  /** Replaces the whole state; {@code files} were finished after {@link #createFile}. */
-  public synchronized void replaceFiles(
-      PartitionProgress progress, long lastAppendTimeMs, List<FileInfo> files) throws IOException {
-    commitManifest(new Manifest(clusterId, partition, progress, lastAppendTimeMs, files));
-    disk.openDirectory(partition).deleteFile(ACCEPT_LOSS_NAME);
-  }
-
-  /**
-   * If the file {@value #ACCEPT_LOSS_NAME} exists, commits the longest intact suffix of the stored
-   * events that the log from {@code logStart} continues, which may be empty, and returns true.
-   */
-  public synchronized boolean tryAcceptLoss(Checkpoint logStart) throws IOException {
-    ShardDirectory directory = disk.openDirectory(partition);
-    if (!directory.listFiles().contains(ACCEPT_LOSS_NAME)) {
-      return false;
-    }
-    Manifest kept =
-        new ShardLoader(directory, clusterId, partition)
-            .findIntactSuffix()
-            .filter(manifest -> manifest.reachesPosition(logStart.position()))
-            .orElse(
-                new Manifest(
-                    clusterId,
-                    partition,
-                    new PartitionProgress(logStart, List.of()),
-                    0,
-                    List.of()));
-    LOG.warn(
-        "Partition {} continues with {} intact data files, because {} exists",
-        partition,
-        kept.files().size(),
-        ACCEPT_LOSS_NAME);
-    replaceFiles(kept.progress(), kept.lastAppendTimeMs(), kept.files());
-    return true;
-  }
-
-  /**
-   * Deletes the present state if the disk cannot hold it beside a replacement of {@code sizeBytes}.
-   */
-  public synchronized void reclaimSpace(long sizeBytes) throws IOException {
-    ShardDirectory directory = disk.openDirectory(partition);
-    // Other shards keep writing while the replacement is copied.
-    if (!listedNames.isEmpty() && directory.getUsableBytes() < 2 * sizeBytes) {
-      setCurrent(null);
-      directory.deleteFile(Manifest.NAME);
-      deleteUnlistedFiles(directory, List.of());
-    }
+    return new PendingFile(directory, storage.clusterId(), partition, lastFileId.incrementAndGet());
   }
 
   /** Has every present file returned once by {@link #findUnverifiedFile}. */
   public void requestVerification() {
     findManifest().ifPresent(manifest -> unverifiedFiles.addAll(manifest.files()));
+  }
+
+  public void requestVerification(FileInfo file) {
+    unverifiedFiles.add(file);
   }
 
   public Optional<FileInfo> findUnverifiedFile() {
@@ -250,85 +183,152 @@ public final class ShardFiles {
                 manifest.files().reversed().stream().filter(unverifiedFiles::contains).findFirst());
   }
 
-  /** Reads a whole file, blocking. If it is corrupt, invalidates the replica's state and throws. */
-  public void verifyFile(FileInfo info) {
+  /**
+   * Reads a whole file, blocking. If it is corrupt, its events become missing, and the result is
+   * false.
+   */
+  public boolean verifyFile(FileInfo info) throws IOException {
     try (FileSet files = acquireFiles()) {
       files.getFile(info).verifyChecksum();
+      return true;
     } catch (CorruptDataException e) {
-      synchronized (this) {
-        if (getCurrent().manifest().files().contains(info)) {
-          invalidateFiles(e);
-        }
-      }
-      throw e;
+      removeDamagedFile(info, e);
+      return false;
     } finally {
       unverifiedFiles.remove(info);
+    }
+  }
+
+  /**
+   * Finds deleted files, which stay readable while they are open, and so fail no verification. Also
+   * retries the deletion of obsolete files.
+   */
+  public synchronized void verifyNames() throws IOException {
+    ShardDirectory directory = openDirectory();
+    Set<String> names = Set.copyOf(directory.listFiles());
+    for (FileInfo file : getManifest().files()) {
+      if (!names.contains(file.name())) {
+        removeDamagedFile(
+            file, new CorruptDataException(directory + "/" + file.name() + " is missing"));
+      }
+    }
+    if (!names.contains(ManifestFile.NAME) || listedNames.size() > getManifest().files().size()) {
+      commitManifest(getManifest());
     }
   }
 
   /** Closes the files once their readers have finished. */
   public synchronized void closeFiles() {
     setCurrent(null);
+    isLoaded = false;
   }
 
-  /** Deletes the replica from the disk. */
-  public synchronized void deleteFiles() throws IOException {
+  /** Deletes the manifest and its files, and the directory unless it has other files. */
+  synchronized void deleteFiles() throws IOException {
     setCurrent(null);
-    ShardDirectory directory = disk.openDirectory(partition);
-    directory.deleteFile(Manifest.NAME);
-    for (String name : directory.listFiles()) {
-      directory.deleteFile(name);
+    damage = null;
+    ShardDirectory directory = openDirectory();
+    directory.deleteFile(ManifestFile.NAME);
+    directory.deleteFile(ManifestFile.TEMPORARY_NAME);
+    deleteObsoleteFiles(directory, List.of());
+    if (directory.listFiles().isEmpty()) {
+      directory.deleteDirectory();
     }
-    directory.deleteDirectory();
   }
 
-  private synchronized void commitChange(List<FileInfo> added, UnaryOperator<Manifest> change)
+  /**
+   * Commits {@code change}, for which {@code added} were written. A later commit deletes them if it
+   * fails.
+   */
+  synchronized void commitChange(List<FileInfo> added, UnaryOperator<Manifest> change)
       throws IOException {
     added.forEach(file -> listedNames.add(file.name()));
-    commitManifest(change.apply(getCurrent().manifest()));
+    Manifest changed = change.apply(getManifest());
+    if (!changed.equals(getManifest())) {
+      commitManifest(changed);
+    }
+  }
+
+  /** Like {@link #commitChange}, but starts from an empty manifest if there is no valid one. */
+  synchronized void commitOrCreate(UnaryOperator<Manifest> change) throws IOException {
+    if (!isLoaded) {
+      throw new UnavailableException("the files of partition " + partition + " are closed");
+    }
+    commitManifest(
+        change.apply(findManifest().orElse(Manifest.createEmpty(storage.clusterId(), partition))));
+  }
+
+  ShardDirectory openDirectory() throws IOException {
+    return storage.disk().openDirectory(partition);
+  }
+
+  ShardLoader createLoader() throws IOException {
+    return new ShardLoader(openDirectory(), storage.clusterId(), partition);
   }
 
   private void commitManifest(Manifest manifest) throws IOException {
-    ShardDirectory directory = disk.openDirectory(partition);
-    manifest.files().forEach(file -> listedNames.add(file.name()));
+    ShardDirectory directory = openDirectory();
+    if (!manifest.isComplete()) {
+      setCurrent(new FileSet(directory, manifest, current));
+      return;
+    }
+    if (!manifest.fitsVersion1()) {
+      storage
+          .features()
+          .requireFeature(Feature.REPLICA_HISTORY, "a gap at sequences " + manifest.findGaps());
+    }
     FileSet next = new FileSet(directory, manifest, current);
     try {
-      manifest.writeTo(directory);
+      ManifestFile.writeManifest(directory, manifest);
     } catch (IOException e) {
       next.close();
       throw e;
     }
     setCurrent(next);
-    deleteUnlistedFiles(directory, manifest.files());
-  }
-
-  /** Does not throw, because the commit before it has taken effect; the next commit retries. */
-  private void deleteUnlistedFiles(ShardDirectory directory, List<FileInfo> listedFiles) {
-    Set<String> unlistedNames = new TreeSet<>(listedNames);
-    listedFiles.forEach(file -> unlistedNames.remove(file.name()));
-    unverifiedFiles.removeIf(file -> unlistedNames.contains(file.name()));
+    damage = null;
     try {
-      for (String name : unlistedNames) {
-        directory.deleteFile(name);
-        listedNames.remove(name);
-      }
+      deleteObsoleteFiles(directory, manifest.files());
     } catch (IOException e) {
+      // The commit has taken effect; the next one retries the deletion.
       LOG.warn("Cannot delete an obsolete file in {}: {}", directory, e.toString());
     }
   }
 
-  private void invalidateFiles(CorruptDataException cause) {
-    LOG.error(
-        "The replica of partition {} is corrupt and will be rebuilt: {}",
-        partition,
-        cause.getMessage());
-    setCurrent(null);
+  private void deleteObsoleteFiles(ShardDirectory directory, List<FileInfo> listedFiles)
+      throws IOException {
+    Set<String> obsoleteNames = new TreeSet<>(listedNames);
+    listedFiles.forEach(file -> obsoleteNames.remove(file.name()));
+    unverifiedFiles.retainAll(Set.copyOf(listedFiles));
+    for (String name : obsoleteNames) {
+      directory.deleteFile(name);
+      listedNames.remove(name);
+    }
+  }
+
+  private synchronized void removeDamagedFile(FileInfo file, CorruptDataException cause)
+      throws IOException {
+    if (getManifest().files().contains(file)) {
+      setCurrent(
+          new FileSet(openDirectory(), unlistDamagedFile(getManifest(), file, cause), current));
+    }
+  }
+
+  private Manifest unlistDamagedFile(Manifest manifest, FileInfo file, CorruptDataException cause) {
+    recordDamage(cause);
+    listedNames.remove(file.name());
+    unlistedFiles.addFile(file);
+    return manifest.withoutDamagedFile(file);
+  }
+
+  private void recordDamage(CorruptDataException cause) {
+    LOG.error("The replica of partition {} is damaged: {}", partition, cause.getMessage());
+    damage = cause.getMessage();
   }
 
   private FileSet getCurrent() {
     FileSet files = current;
     if (files == null) {
-      throw new UnavailableException("this node has no valid files of partition " + partition);
+      throw new UnavailableException("this node has no valid manifest of partition " + partition);
     }
     return files;
   }
@@ -336,6 +336,10 @@ public final class ShardFiles {
   private void setCurrent(@Nullable FileSet next) {
     FileSet previous = current;
     current = next;
+    for (FileInfo file : findManifest().map(Manifest::files).orElse(List.of())) {
+      listedNames.add(file.name());
+      unlistedFiles.removeFile(file);
+    }
     if (previous != null) {
       previous.close();
     }

@@ -3,8 +3,9 @@ package dev.baton.replica.file;
 import dev.baton.common.ConflictException;
 import dev.baton.common.CorruptDataException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -12,16 +13,13 @@ import java.util.regex.Pattern;
 
 /** Reads what an earlier process left in the directory of {@code partition}. Calls block. */
 record ShardLoader(ShardDirectory directory, String clusterId, int partition) {
-  private static final Pattern DATA_FILE_NAME =
-      Pattern.compile("([1-9]\\d{0,17})" + Pattern.quote(FileInfo.NAME_SUFFIX));
-
   /** A start verifies this much of the newest data; the rest is verified in the background. */
   private static final long VERIFIED_BYTES = 64 << 20;
 
-  /** Returns the IDs of all data files, whether the manifest lists them or not. */
-  List<Long> listFileIds() throws IOException {
+  /** Returns the IDs of all files whose name is an ID and {@code suffix}. */
+  List<Long> listFileIds(String suffix) throws IOException {
     return directory.listFiles().stream()
-        .map(DATA_FILE_NAME::matcher)
+        .map(Pattern.compile("([1-9]\\d{0,17})" + Pattern.quote(suffix))::matcher)
         .filter(Matcher::matches)
         .map(name -> Long.valueOf(name.group(1)))
         .toList();
@@ -32,70 +30,61 @@ record ShardLoader(ShardDirectory directory, String clusterId, int partition) {
    * cluster's.
    */
   Optional<Manifest> readManifest() throws IOException {
-    if (!directory.listFiles().contains(Manifest.NAME)) {
+    if (!directory.listFiles().contains(ManifestFile.NAME)) {
       return Optional.empty();
     }
-    Manifest manifest = Manifest.readFrom(directory);
-    if (!manifest.clusterId().equals(clusterId) || manifest.partition() != partition) {
-      throw new ConflictException(
-          "%s holds partition %d of cluster %s, but this is cluster %s; move that directory away"
-              .formatted(directory, manifest.partition(), manifest.clusterId(), clusterId));
-    }
+    Manifest manifest = ManifestFile.readManifest(directory);
+    checkOwner(manifest.clusterId(), manifest.partition());
     // The previous process may have ended between renaming the manifest and syncing the directory.
     directory.syncDirectory();
     return Optional.of(manifest);
   }
 
   /**
-   * Opens the files of {@code manifest}, and adds those that it does not verify to {@code
+   * Returns the damaged files of {@code manifest}, and adds those that it does not verify to {@code
    * unverified}.
    */
-  FileSet openFiles(Manifest manifest, Set<FileInfo> unverified) throws IOException {
-    FileSet files = new FileSet(directory, manifest, null);
+  Map<FileInfo, CorruptDataException> findDamagedFiles(Manifest manifest, Set<FileInfo> unverified)
+      throws IOException {
+    Map<FileInfo, CorruptDataException> damaged = new LinkedHashMap<>();
     long totalBytes = 0;
-    try {
-      for (FileInfo info : manifest.files().reversed()) {
-        totalBytes += info.sizeBytes();
+    for (FileInfo info : manifest.files().reversed()) {
+      totalBytes += info.sizeBytes();
+      try (DataFile file = new DataFile(directory, info)) {
         if (totalBytes <= VERIFIED_BYTES) {
-          files.getFile(info).verifyChecksum();
+          file.verifyChecksum();
         } else {
           unverified.add(info);
         }
+      } catch (CorruptDataException e) {
+        damaged.put(info, e);
       }
-    } catch (CorruptDataException e) {
-      files.close();
-      throw e;
     }
-    return files;
+    return damaged;
   }
 
   /**
-   * Returns the manifest, unless it is corrupt itself, with only the files after the last corrupt
-   * one.
+   * Verifies and describes a data file by its label. Throws {@link ConflictException} if it is
+   * another cluster's.
    */
-  Optional<Manifest> findIntactSuffix() throws IOException {
-    Optional<Manifest> stored;
-    try {
-      stored = readManifest();
-    } catch (CorruptDataException _) {
-      return Optional.empty();
+  FileInfo describeFile(long id) throws IOException {
+    long sizeBytes;
+    try (ShardDirectory.InputFile input = directory.openFile(FileInfo.formatName(id))) {
+      sizeBytes = input.getSize();
     }
-    List<FileInfo> intactFiles = new ArrayList<>();
-    for (FileInfo info : stored.map(Manifest::files).orElse(List.of()).reversed()) {
-      if (!isIntact(info)) {
-        break;
-      }
-      intactFiles.add(info);
+    try (DataFile file =
+        new DataFile(directory, new FileInfo(id, sizeBytes, 0, new FileInfo.Content(0, 0, 0, 0)))) {
+      FileLabel label = file.readVerifiedLabel();
+      checkOwner(label.clusterId(), label.partition());
+      return new FileInfo(id, sizeBytes, file.computeChecksum(sizeBytes), label.content());
     }
-    return stored.map(manifest -> manifest.withFiles(intactFiles.reversed()));
   }
 
-  private boolean isIntact(FileInfo info) throws IOException {
-    try (DataFile file = new DataFile(directory, info)) {
-      file.verifyChecksum();
-      return true;
-    } catch (CorruptDataException _) {
-      return false;
+  private void checkOwner(String ownerClusterId, int ownerPartition) {
+    if (!ownerClusterId.equals(clusterId) || ownerPartition != partition) {
+      throw new ConflictException(
+          "%s holds partition %d of cluster %s, but this is cluster %s; move that directory away"
+              .formatted(directory, ownerPartition, ownerClusterId, clusterId));
     }
   }
 }

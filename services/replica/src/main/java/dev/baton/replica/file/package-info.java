@@ -2,11 +2,12 @@
  * The files of one shard replica: immutable data files, and a manifest that lists them.
  *
  * <p>Each {@code name(...)} below is a checksummed {@link dev.baton.common.StoredFormat} envelope
- * of version 1 with that magic. Integers are big-endian.
+ * with that magic. Integers are big-endian.
  *
  * <pre>
  * manifest    = BMAN(JSON of Manifest)
- * ID.data     = environment* BDIR(directoryEntry*) directoryLength:4
+ * ID.data     = environment* BLBL(JSON of FileLabel) labelLength:4
+ *               BDIR(directoryEntry*) directoryLength:4
  * environment = (block BADR(batch*))* BIDX(indexEntry*)       blocks in sequence order
  * batch       = firstRow:4 firstSequence:8 epoch:4 offset:8
  * indexEntry  = blockOffset:8 blockLength:4 addressLength:4 endSequence:8
@@ -14,8 +15,9 @@
  * directoryEntry = environmentId:4 indexOffset:8 indexLength:4 minTimeNs:8 maxTimeNs:8
  * </pre>
  *
- * <p>A data file has all events of a contiguous sequence range, and the manifest has its length and
- * CRC-32C. A commit syncs the new files and the directory, renames the new manifest over the old
- * one, and syncs the directory again. Files that the manifest does not list are garbage.
+ * <p>A data file has all kept events of a contiguous sequence range, and the manifest has its
+ * length and CRC-32C. A commit syncs the new files and the directory, renames the new manifest over
+ * the old one, and syncs the directory again. A data file is named {@code ID.tmp} until it is
+ * synced; only such files are known to be garbage.
  */
 package dev.baton.replica.file;

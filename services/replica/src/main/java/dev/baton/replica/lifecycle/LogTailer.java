@@ -7,10 +7,11 @@ import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.replica.file.FileMerger;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows a partition from the committed checkpoint: it reads batches into memory, where they are
  * queryable at once, and flushes them. While flushes fail it keeps the batches and retries, and the
- * {@link ReadBudget} stops its reads. Confined to the loop, except for the two getters.
+ * {@link ReadBudget} stops its reads. If the log does not continue its checkpoint, it keeps its
+ * batches too, and opens another cursor. Confined to the loop, except for the methods that only
+ * read volatile fields.
  */
 final class LogTailer {
   private static final Logger LOG = LoggerFactory.getLogger(LogTailer.class);
@@ -37,15 +40,24 @@ final class LogTailer {
 
   private static final long BACKLOG_STALENESS_MS = 3_000;
 
+  /** A cursor returns an empty result about once a second while the log does not answer. */
+  static final int MAX_IDLE_READ_COUNT = 4;
+
+  private static final long READ_RETRY_MS = 2_000;
+
   private final ReplicaContext context;
   private final EventLoop loop;
   private final ShardFiles files;
-  private final PartitionCursor cursor;
+
   private final Runnable onProgress;
-  private final Consumer<Throwable> onReadFailure;
+
   private final List<EpochBoundary> unflushedBoundaries = new ArrayList<>();
   private volatile UnflushedBatches tail;
   private volatile @Nullable String flushProblem;
+  private volatile @Nullable String readProblem;
+  private volatile boolean permitsStaleReads;
+  private PartitionCursor cursor;
+  private int idleReadCount;
   private Checkpoint committed;
   private @Nullable CompletableFuture<Void> runningFlush;
   private long lastFlushMs;
@@ -53,30 +65,39 @@ final class LogTailer {
   private boolean hasBacklog = true;
   private boolean isStopped;
 
-  LogTailer(
-      ReplicaContext context,
-      ShardFiles files,
-      Checkpoint committed,
-      Runnable onProgress,
-      Consumer<Throwable> onReadFailure) {
+  LogTailer(ReplicaContext context, ShardFiles files, Checkpoint committed, Runnable onProgress) {
     this.context = context;
     this.loop = context.loop();
     this.files = files;
     this.committed = committed;
     this.onProgress = onProgress;
-    this.onReadFailure = onReadFailure;
     this.tail = UnflushedBatches.startAt(committed);
     this.cursor = context.log().openCursor(files.partition(), committed);
     // Spreads the flushes of replicas that start together over the interval.
     this.lastFlushMs = loop.monotonicMs() - (files.partition() * 1_931L) % FLUSH_INTERVAL_MS;
   }
 
-  UnflushedBatches getTail() {
+  UnflushedBatches getUnflushedBatches() {
     return tail;
   }
 
-  @Nullable String getFlushProblem() {
-    return flushProblem;
+  /** Returns the fault that keeps it from flushing or from reading. */
+  Optional<String> findProblem() {
+    return Optional.ofNullable(flushProblem).or(() -> Optional.ofNullable(readProblem));
+  }
+
+  boolean isReadable() {
+    return tail.hasCaughtUp() || permitsStaleReads;
+  }
+
+  /** Returns whether the log gives it nothing, and the files have every event that it has read. */
+  boolean isStalledAndFlushed() {
+    return readProblem != null && tail.blockCount() == 0;
+  }
+
+  /** Lets queries that accept any staleness read it, unless it has never read the log. */
+  void permitStaleReads() {
+    permitsStaleReads = !committed.equals(Checkpoint.START);
   }
 
   boolean hasBacklog() {
@@ -114,15 +135,27 @@ final class LogTailer {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<ReadResult> read = cursor.readNext();
-    loop.onCompletion(
-        read,
-        this::applyResult,
-        failure -> {
+    loop.onCompletion(read, this::applyResult, this::recordReadFailure);
+    return read;
+  }
+
+  private void recordReadFailure(Throwable failure) {
+    if (isStopped) {
+      return;
+    }
+    if (readProblem == null) {
+      LOG.warn("Cannot read partition {}; retrying: {}", files.partition(), failure.toString());
+    }
+    readProblem = "cannot read the log: " + failure.getMessage();
+    cursor.close();
+    loop.schedule(
+        READ_RETRY_MS,
+        () -> {
           if (!isStopped) {
-            onReadFailure.accept(failure);
+            cursor = context.log().openCursor(files.partition(), tail.checkpoint());
+            isReading = false;
           }
         });
-    return read;
   }
 
   private void applyResult(ReadResult result) {
@@ -132,6 +165,13 @@ final class LogTailer {
     UnflushedBatches previous = tail;
     tail = previous.appendResult(result);
     unflushedBoundaries.addAll(result.boundaries());
+    if (result.freshAsOfMs() != ReadResult.NEVER_FRESH
+        || !result.checkpoint().equals(previous.checkpoint())) {
+      idleReadCount = 0;
+      readProblem = null;
+    } else if (++idleReadCount >= MAX_IDLE_READ_COUNT) {
+      readProblem = "the log does not answer at position " + result.checkpoint().position();
+    }
     long readBytes = tail.heapBytes() - previous.heapBytes();
     hasBacklog =
         readBytes >= BACKLOG_READ_BYTES
@@ -159,6 +199,7 @@ final class LogTailer {
       return elapsedMs >= IDLE_FLUSH_INTERVAL_MS && !tail.checkpoint().equals(committed);
     }
     return elapsedMs >= FLUSH_INTERVAL_MS
+        || readProblem != null
         || tail.heapBytes() >= FLUSH_BYTES
         || context.budget().isFlushNeeded(tail.heapBytes());
   }
@@ -173,12 +214,13 @@ final class LogTailer {
         DiskTask.submitTask(
             context.runtime().diskExecutor(),
             () ->
-                files.appendBlocks(
-                    flushed.listBlocks(),
-                    flushed.checkpoint(),
-                    boundaries,
-                    isUrgent ? null : new FileMerger(),
-                    loop.wallClockMs()));
+                new ShardWriter(files)
+                    .appendBlocks(
+                        flushed.listBlocks(),
+                        flushed.checkpoint(),
+                        boundaries,
+                        isUrgent ? null : new FileMerger(),
+                        loop.wallClockMs()));
     loop.onCompletion(
         runningFlush, _ -> finishFlush(flushed, boundaries.size()), this::recordFlushFailure);
   }

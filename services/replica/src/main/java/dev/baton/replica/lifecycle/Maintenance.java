@@ -1,11 +1,12 @@
 package dev.baton.replica.lifecycle;
 
 import dev.baton.common.EventLoop;
-import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileMerger;
+import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,18 +16,19 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules retention, merges and verification over a node's replicas, one task per shard at a
- * time. Merges have a fraction of the cores, and wait while their shard reads a backlog. Confined
- * to the loop.
+ * Schedules erasure, merges and verification over a node's replicas, one task per shard at a time.
+ * Merges have a fraction of the cores, and wait while their shard reads a backlog. Confined to the
+ * loop.
  */
 final class Maintenance {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
@@ -36,27 +38,43 @@ final class Maintenance {
   /** A shard with this many flushed files merges even while it reads a backlog. */
   private static final int MAX_DEFERRED_FILE_COUNT = 2 * MergePolicy.FAN_IN;
 
-  private record Merge(ShardFiles shard, List<FileInfo> inputs, long flushedFileCount) {}
+  private interface Rewrite {
+    void run(FileMerger merger) throws IOException;
+  }
+
+  /**
+   * Erasure has the highest priority, because it frees space. A merge's is its shard's count of
+   * flushed files.
+   */
+  private record PlannedRewrite(ShardFiles shard, long priority, Rewrite rewrite) {}
+
+  /** Files that have no event which the decisions up to {@code revision} drop. */
+  private record ErasedState(long revision, List<FileInfo> files) {}
 
   private final ReplicaContext context;
   private final EventLoop loop;
-  private final ReplicaSettings settings;
+
   private final Collection<Replica> replicas;
-  private final RetentionPolicy retention;
+  private final Map<Integer, ErasedState> erasedStates = new ConcurrentHashMap<>();
+
+  /**
+   * Partitions whose last erasure failed. They merge first, so that a lasting failure does not stop
+   * merges.
+   */
+  private final Set<Integer> failedErasures = ConcurrentHashMap.newKeySet();
+
   private final Set<Integer> busyPartitions = new HashSet<>();
   private final Deque<FileMerger> idleMergers = new ArrayDeque<>();
-  private final Queue<Merge> plannedMerges =
-      new PriorityQueue<>(Comparator.comparingLong(Merge::flushedFileCount).reversed());
+  private final Queue<PlannedRewrite> plannedRewrites =
+      new PriorityQueue<>(Comparator.comparingLong(PlannedRewrite::priority).reversed());
   private boolean isVerifying;
   private long nextVerificationMs;
 
   /** Works on {@code replicas}, which is a live view. */
-  Maintenance(ReplicaContext context, ReplicaSettings settings, Collection<Replica> replicas) {
+  Maintenance(ReplicaContext context, Collection<Replica> replicas) {
     this.context = context;
     this.loop = context.loop();
-    this.settings = settings;
     this.replicas = replicas;
-    this.retention = new RetentionPolicy(settings, loop);
     this.nextVerificationMs = loop.monotonicMs() + VERIFICATION_INTERVAL_MS;
     Stream.generate(FileMerger::new)
         .limit(context.runtime().mergeThreadCount())
@@ -66,9 +84,8 @@ final class Maintenance {
   /** Starts whatever is due; called periodically. */
   void startDueWork() {
     List<Replica> placed = replicas.stream().filter(Replica::isPlaced).toList();
-    dropExpiredFiles(placed);
-    planMerges(placed);
-    startMerges();
+    planRewrites(MergePolicy.forSettings(context.settings(), placed.size()));
+    startRewrites();
     if (loop.monotonicMs() >= nextVerificationMs) {
       nextVerificationMs += VERIFICATION_INTERVAL_MS;
       placed.forEach(replica -> replica.files().requestVerification());
@@ -76,60 +93,78 @@ final class Maintenance {
     startVerification();
   }
 
-  private void dropExpiredFiles(List<Replica> placed) {
-    Map<Integer, Long> expiredEnds =
-        retention.findExpiredPrefixes(
-            placed.stream().flatMap(replica -> replica.files().findManifest().stream()).toList());
-    for (Replica replica : placed) {
+  private void planRewrites(MergePolicy policy) {
+    plannedRewrites.clear();
+    for (Replica replica : replicas) {
       ShardFiles shard = replica.files();
-      Long endSequence = expiredEnds.get(shard.partition());
-      if (endSequence != null && !busyPartitions.contains(shard.partition())) {
-        runTask(
-            shard,
-            context.runtime().diskExecutor(),
-            () -> shard.dropFilesBelow(endSequence),
-            () -> {});
+      if (!busyPartitions.contains(shard.partition())) {
+        shard
+            .findCompleteManifest()
+            .ifPresent(manifest -> {
+              Optional<PlannedRewrite> merge = planMerge(replica, manifest.files(), policy);
+              boolean mergesFirst = merge.isPresent() && failedErasures.contains(shard.partition());
+              (mergesFirst ? merge : planErasure(shard, manifest).or(() -> merge))
+                  .ifPresent(plannedRewrites::add);
+            });
       }
     }
   }
 
-  private void planMerges(List<Replica> placed) {
-    plannedMerges.clear();
-    MergePolicy policy = MergePolicy.forSettings(settings, placed.size());
-    for (Replica replica : placed) {
-      List<FileInfo> files = replica.files().findManifest().map(Manifest::files).orElse(List.of());
-      List<FileInfo> inputs = policy.selectInputs(files);
-      long flushedFileCount = files.stream().filter(file -> file.content().level() == 0).count();
-      boolean isDeferred = replica.hasBacklog() && flushedFileCount < MAX_DEFERRED_FILE_COUNT;
-      if (!inputs.isEmpty()
-          && !isDeferred
-          && !busyPartitions.contains(replica.files().partition())) {
-        plannedMerges.add(new Merge(replica.files(), inputs, flushedFileCount));
-      }
-    }
+  private Optional<PlannedRewrite> planErasure(ShardFiles shard, Manifest manifest) {
+    ErasedState state =
+        new ErasedState(context.decisions().getRevision(shard.partition()), manifest.files());
+    boolean hasDecisions = state.revision() > 0 || !manifest.starts().equals(HistoryStarts.NONE);
+    return hasDecisions && !state.equals(erasedStates.get(shard.partition()))
+        ? Optional.of(
+            new PlannedRewrite(shard, Long.MAX_VALUE, merger -> runErasure(shard, state, merger)))
+        : Optional.empty();
   }
 
-  private void startMerges() {
-    while (!idleMergers.isEmpty() && !plannedMerges.isEmpty()) {
-      Merge merge = plannedMerges.remove();
+  private Optional<PlannedRewrite> planMerge(
+      Replica replica, List<FileInfo> files, MergePolicy policy) {
+    List<FileInfo> inputs = replica.isPlaced() ? policy.selectInputs(files) : List.of();
+    long flushedFileCount = files.stream().filter(file -> file.content().level() == 0).count();
+    return inputs.isEmpty() || (replica.hasBacklog() && flushedFileCount < MAX_DEFERRED_FILE_COUNT)
+        ? Optional.empty()
+        : Optional.of(
+            new PlannedRewrite(
+                replica.files(),
+                flushedFileCount,
+                merger -> runMerge(replica.files(), inputs, merger)));
+  }
+
+  private void startRewrites() {
+    while (!idleMergers.isEmpty() && !plannedRewrites.isEmpty()) {
+      PlannedRewrite planned = plannedRewrites.remove();
       FileMerger merger = idleMergers.pop();
       runTask(
-          merge.shard(),
-          context.runtime().mergeExecutor(),
-          () -> runMerge(merge, merger),
+          planned.shard(),
+          () -> planned.rewrite().run(merger),
           () -> {
             idleMergers.push(merger);
-            startMerges();
+            startRewrites();
           });
     }
   }
 
-  private void runMerge(Merge merge, FileMerger merger) throws IOException {
+  private void runErasure(ShardFiles shard, ErasedState state, FileMerger merger)
+      throws IOException {
+    failedErasures.add(shard.partition());
+    ShardWriter writer = new ShardWriter(shard);
+    writer.applyStarts(context.decisions().getStarts(shard.partition()));
+    if (!writer.eraseNextFile(merger) && shard.getManifest().files().equals(state.files())) {
+      erasedStates.put(shard.partition(), state);
+    }
+    failedErasures.remove(shard.partition());
+  }
+
+  private void runMerge(ShardFiles shard, List<FileInfo> inputs, FileMerger merger)
+      throws IOException {
+    failedErasures.remove(shard.partition());
     long startMs = loop.monotonicMs();
-    merge.shard().mergeFiles(merge.inputs(), merger);
+    new ShardWriter(shard).mergeFiles(inputs, merger);
     long eventCount =
-        merge.inputs().getLast().content().endSequence()
-            - merge.inputs().getFirst().content().firstSequence();
+        inputs.getLast().content().endSequence() - inputs.getFirst().content().firstSequence();
     context.metrics().mergedEvents.increment((double) eventCount);
     context.metrics().merges.record(Duration.ofMillis(loop.monotonicMs() - startMs));
   }
@@ -138,12 +173,12 @@ final class Maintenance {
   private void startVerification() {
     for (Replica replica : replicas) {
       ShardFiles shard = replica.files();
-      if (!isVerifying && replica.isPlaced()) {
+      if (!isVerifying) {
         shard
             .findUnverifiedFile()
             .ifPresent(file -> {
               isVerifying = true;
-              // A failure has either invalidated the shard, or means that the file is gone.
+              // A failure means that the file has been replaced meanwhile.
               loop.onCompletion(
                   DiskTask.submitTask(
                       context.runtime().mergeExecutor(), () -> shard.verifyFile(file)),
@@ -159,17 +194,17 @@ final class Maintenance {
     startVerification();
   }
 
-  private void runTask(ShardFiles shard, Executor executor, DiskTask task, Runnable onEnd) {
+  private void runTask(ShardFiles shard, DiskTask task, Runnable onEnd) {
     busyPartitions.add(shard.partition());
     loop.onCompletion(
-        DiskTask.submitTask(executor, task),
+        DiskTask.submitTask(context.runtime().mergeExecutor(), task),
         _ -> {
           busyPartitions.remove(shard.partition());
           onEnd.run();
         },
         failure -> {
           LOG.warn(
-              "Cannot merge or drop files of partition {}; retrying: {}",
+              "Cannot rewrite files of partition {}; retrying: {}",
               shard.partition(),
               failure.toString());
           context.metrics().diskFailures.increment();

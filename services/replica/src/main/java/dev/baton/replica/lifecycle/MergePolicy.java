@@ -66,7 +66,11 @@ record MergePolicy(long maxFileBytes, long maxSpanMs) {
     long totalBytes = 0;
     for (int end = start; end < files.size(); end++) {
       FileInfo file = files.get(end);
-      if ((!isOld && file.content().level() != first.level())
+      boolean followsGap =
+          end > start
+              && file.content().firstSequence() > files.get(end - 1).content().endSequence();
+      if (followsGap
+          || (!isOld && file.content().level() != first.level())
           || (!isFlushed && file.sizeBytes() >= maxInputBytes)) {
         // No later flush can extend a group that another file follows.
         return isFlushed ? files.subList(start, end) : List.of();

@@ -2,32 +2,74 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
-import dev.baton.log.Position;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.node.NodeContext;
+import dev.baton.node.ClusterAccess;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardSource;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.transport.rpc.RpcRouter;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The calls by which replicas read each other's committed files. The serving side keeps no state.
  */
-final class Peers {
+public final class Peers {
+  /** A node's copy of a partition, and its manifest at the time of {@link #findCopies}. */
+  public final class Copy implements ShardSource {
+    private final String nodeName;
+    private final Manifest manifest;
+
+    private Copy(String nodeName, Manifest manifest) {
+      this.nodeName = nodeName;
+      this.manifest = manifest;
+    }
+
+    String nodeName() {
+      return nodeName;
+    }
+
+    public Manifest manifest() {
+      return manifest;
+    }
+
+    @Override
+    public Manifest readManifest() {
+      return Futures.awaitResult(
+          callNode(nodeName, READ_MANIFEST, manifest.partition(), RANGE_TIMEOUT_MS));
+    }
+
+    @Override
+    public byte[] readRange(FileInfo file, long offset, int length) {
+      return Futures.awaitResult(
+          callNode(
+              nodeName,
+              READ_RANGE,
+              new RangeRequest(manifest.partition(), file, offset, length),
+              RANGE_TIMEOUT_MS));
+    }
+
+    @Override
+    public String toString() {
+      return "node " + nodeName;
+    }
+  }
+
   /** Asks for {@code length} bytes at {@code offset} of one of a manifest's files. */
   record RangeRequest(int partition, FileInfo file, long offset, int length) {}
 
@@ -47,11 +89,15 @@ final class Peers {
   private final TableCache<NodeInfo> nodes;
   private final TableCache<Placement> placements;
 
-  Peers(NodeContext node) {
-    selfName = node.self().name();
-    rpc = node.cluster().rpc();
-    nodes = node.cluster().awaitTable(Tables.NODES);
-    placements = node.cluster().awaitTable(Tables.PLACEMENTS);
+  /**
+   * Blocks until the tables have loaded. {@code selfName} is empty in a process that is not a query
+   * node.
+   */
+  public Peers(ClusterAccess cluster, String selfName) {
+    this.selfName = selfName;
+    rpc = cluster.rpc();
+    nodes = cluster.awaitTable(Tables.NODES);
+    placements = cluster.awaitTable(Tables.PLACEMENTS);
   }
 
   /** Serves the files that {@code getFiles} returns for a partition. */
@@ -59,67 +105,86 @@ final class Peers {
       RpcRouter router, IntFunction<ShardFiles> getFiles, Executor diskExecutor) {
     router.addMethod(
         READ_MANIFEST,
-        partition -> readFiles(() -> getFiles.apply(partition), FileSet::manifest, Runnable::run));
+        partition ->
+            CompletableFuture.supplyAsync(
+                () -> getManifest(getFiles.apply(partition)), Runnable::run));
     router.addMethod(
         READ_RANGE,
         request ->
-            readFiles(
-                () -> getFiles.apply(request.partition()),
-                files -> files.readRange(request.file(), request.offset(), request.length()),
-                diskExecutor));
+            CompletableFuture.supplyAsync(
+                () -> readRange(getFiles.apply(request.partition()), request), diskExecutor));
   }
 
-  private static <T> CompletableFuture<T> readFiles(
-      Supplier<ShardFiles> shard, Function<FileSet, T> read, Executor executor) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try (FileSet files = shard.get().acquireFiles()) {
-            return read.apply(files);
-          }
-        },
-        executor);
+  private static Manifest getManifest(ShardFiles shard) {
+    Manifest manifest = shard.getManifest();
+    if (!shard.recordsHistory() && !manifest.fitsVersion1()) {
+      throw new UnavailableException(
+          "partition %d lacks sequences %s"
+              .formatted(shard.partition(), manifest.findMissingSequences()));
+    }
+    return manifest;
+  }
+
+  private static byte[] readRange(ShardFiles shard, RangeRequest request) {
+    try (FileSet files = shard.acquireFiles()) {
+      return files.readRange(request.file(), request.offset(), request.length());
+    } finally {
+      // Only the caller would notice that the file is damaged.
+      if (request.offset() == 0) {
+        shard.requestVerification(request.file());
+      }
+    }
+  }
+
+  private ReplicaAssignment getAssignment(int partition) {
+    return ReplicaAssignment.of(
+        placements.getValue(partition).map(Placement::replicas).orElse(List.of()));
+  }
+
+  /** Returns the node whose replica of {@code partition} this node is to replace. */
+  Optional<String> findReplacedNode(int partition) {
+    return getAssignment(partition) instanceof ReplicaAssignment.Moving move
+            && move.incoming().equals(selfName)
+        ? nodes.getValue(move.outgoing()).map(NodeInfo::name)
+        : Optional.empty();
   }
 
   /** Returns the other nodes on which {@code partition} is placed. */
   List<String> listPlacedNodes(int partition) {
-    return placements.getValue(partition).stream()
-        .flatMap(placement -> placement.replicas().stream())
+    return getAssignment(partition).nodes().stream()
         .filter(name -> !name.equals(selfName))
         .toList();
   }
 
-  /** Returns all other query nodes. */
-  List<String> listQueryNodes() {
-    return nodes.listValues().stream()
-        .filter(node -> node.role() == Role.QUERY && !node.name().equals(selfName))
-        .map(NodeInfo::name)
+  /** Returns all other query nodes, first those on which {@code partition} is placed. */
+  public List<String> listQueryNodes(int partition) {
+    return Stream.concat(
+            listPlacedNodes(partition).stream(),
+            nodes.listValues().stream()
+                .filter(node -> node.role() == Role.QUERY && !node.name().equals(selfName))
+                .map(NodeInfo::name))
+        .distinct()
         .toList();
   }
 
-  /**
-   * Completes with those {@code candidates} whose files of {@code partition} reach {@code
-   * position}.
-   */
-  CompletableFuture<List<String>> findHolders(
-      List<String> candidates, int partition, Position position) {
+  /** Completes with the copies of those {@code nodeNames} that answer, in their order. */
+  public CompletableFuture<List<Copy>> findCopies(List<String> nodeNames, int partition) {
     return Futures.collectAll(
-            candidates.stream()
+            nodeNames.stream()
                 .map(name ->
-                    readManifest(name, partition)
+                    callNode(name, READ_MANIFEST, partition, MANIFEST_TIMEOUT_MS)
                         .handle((manifest, failure) ->
-                            failure == null && manifest.reachesPosition(position)
-                                ? List.of(name)
-                                : List.<String>of()))
+                            failure == null ? List.of(new Copy(name, manifest)) : List.<Copy>of()))
                 .toList())
-        .thenApply(holders -> holders.stream().flatMap(List::stream).toList());
+        .thenApply(copies -> copies.stream().flatMap(List::stream).toList());
   }
 
-  CompletableFuture<Manifest> readManifest(String nodeName, int partition) {
-    return callNode(nodeName, READ_MANIFEST, partition, MANIFEST_TIMEOUT_MS);
-  }
-
-  CompletableFuture<byte[]> readRange(String nodeName, RangeRequest request) {
-    return callNode(nodeName, READ_RANGE, request, RANGE_TIMEOUT_MS);
+  /** Returns the complete manifest with the latest checkpoint. */
+  public static Optional<Manifest> findLatest(List<Copy> copies) {
+    return copies.stream()
+        .map(Copy::manifest)
+        .filter(Manifest::isComplete)
+        .max(Comparator.comparing(manifest -> manifest.checkpoint().position()));
   }
 
   private <Q, R> CompletableFuture<R> callNode(

@@ -77,7 +77,7 @@ final class ProgressPublisher {
     for (ShardFiles shard : placedShards) {
       partitions.add(shard.partition());
       shard
-          .findManifest()
+          .findCompleteManifest()
           .ifPresent(manifest -> {
             progress.put(shard.partition(), manifest.progress());
             epochs.put(shard.partition(), manifest.checkpoint().position().epoch());

@@ -1,18 +1,17 @@
 package dev.baton.replica.lifecycle;
 
-import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.node.NodeCondition;
 import dev.baton.replica.ShardSnapshot;
-import dev.baton.replica.Shards;
+import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
-import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +19,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The life cycle of one shard replica, with one transition running at a time:
- *
- * <ul>
- *   <li>A placed replica recovers its files, then tails the log, and answers once it has caught up.
- *   <li>Corrupt files, or a log that does not continue them, end the tailing; recovery follows.
- *   <li>An unplaced replica only serves its files to peers, until they are redundant and deleted.
- * </ul>
- *
- * <p>Methods that change state are confined to the loop; the others may be called from any thread.
+ * The life cycle of one shard replica. A state's operation starts only when no other is running.
+ * Methods that change state are confined to the loop; the others may be called from any thread.
  */
 final class Replica {
+  private sealed interface State {}
+
+  /** Placed, but events are missing, or the log is not yet known to continue the files. */
+  private record Recovering() implements State {}
+
+  /** Follows the log, and answers once it has caught up or has found that it cannot. */
+  private record Tailing(LogTailer tailer) implements State {}
+
+  /** Only serves its files to peers, until they are redundant. */
+  private record Unplaced(long earliestDeletionMs) implements State {}
+
+  private record Deleted() implements State {}
+
+  private record Stopped() implements State {}
+
+  private record Problem(String message, long sinceMs) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long RETRY_DELAY_MS = 2_000;
+  private static final long CHECK_INTERVAL_MS = 5_000;
+
+  /** A fault that lasts this long no longer delays the node's readiness. */
+  private static final long LASTING_FAULT_MS = 5_000;
 
   /**
    * A node that returns after its replicas were replaced usually gets them back, and reuses the
@@ -40,213 +53,274 @@ final class Replica {
    */
   static final long RETURN_TIMEOUT_MS = 300_000;
 
-  private record Waiter(Position end, CompletableFuture<Void> reached) {}
-
   private final ReplicaContext context;
   private final EventLoop loop;
   private final ShardFiles files;
   private final ReplicaRecovery recovery;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private volatile @Nullable LogTailer tailer;
-  private volatile @Nullable String problem;
-  private volatile boolean isPlaced;
-  private boolean isInTransition;
-  private boolean isDeleted;
-  private long earliestDeletionMs;
-  private long nextTransitionMs = Long.MIN_VALUE;
+  private final PositionWaiters waiters;
+  private volatile State state;
+  private volatile @Nullable Problem problem;
+  private long stateChangeCount;
+  private int runningOperationCount;
+  private long nextOperationMs = Long.MIN_VALUE;
 
   Replica(ReplicaContext context, ShardFiles files) {
     this.context = context;
     this.loop = context.loop();
     this.files = files;
-    this.earliestDeletionMs = loop.monotonicMs() + RETURN_TIMEOUT_MS;
+    this.state = new Unplaced(loop.monotonicMs() + RETURN_TIMEOUT_MS);
     this.recovery = new ReplicaRecovery(context, files);
+    this.waiters = new PositionWaiters(loop, files.partition(), this::hasReached);
   }
 
   ShardFiles files() {
     return files;
   }
 
+  PositionWaiters waiters() {
+    return waiters;
+  }
+
   boolean isPlaced() {
-    return isPlaced;
+    State current = state;
+    return current instanceof Recovering || current instanceof Tailing;
   }
 
   boolean isServing() {
-    return getTail().hasCaughtUp();
+    return getUnflushedBatches().hasCaughtUp();
   }
 
   boolean isRecovering() {
-    return isPlaced && !isServing();
+    return isPlaced() && !isServing();
+  }
+
+  /** Returns whether the replica has not caught up, and no lasting fault keeps it from doing so. */
+  boolean isCatchingUp() {
+    Problem current = problem;
+    return isRecovering()
+        && (state instanceof Tailing(LogTailer tailer)
+            ? tailer.findProblem().isEmpty()
+            : current == null || loop.monotonicMs() - current.sinceMs() < LASTING_FAULT_MS);
   }
 
   boolean hasBacklog() {
-    LogTailer active = tailer;
-    return active != null && active.hasBacklog();
+    return state instanceof Tailing(LogTailer tailer) && tailer.hasBacklog();
   }
 
   Checkpoint getAppliedCheckpoint() {
-    return getTail().checkpoint();
+    return getUnflushedBatches().checkpoint();
   }
 
   long getStalenessMs() {
-    return Math.max(0, loop.monotonicMs() - getTail().freshAsOfMs());
+    return Math.max(0, loop.monotonicMs() - getUnflushedBatches().freshAsOfMs());
   }
 
-  /** Returns the fault that keeps a placed replica from recovering or from flushing. */
-  Optional<String> findProblem() {
-    LogTailer active = tailer;
-    return Optional.ofNullable(problem)
-        .or(() -> Optional.ofNullable(active == null ? null : active.getFlushProblem()))
-        .filter(_ -> isPlaced)
-        .map(text -> "partition " + files.partition() + ": " + text);
+  /** Returns the fault that the operator should see first. */
+  Optional<NodeCondition> findCondition() {
+    Optional<String> failure = Optional.ofNullable(problem).map(Problem::message);
+    return switch (state) {
+      case Recovering _ ->
+          failure
+              .map(text ->
+                  files
+                      .findDamage()
+                      .map(damage ->
+                          createCondition(NodeCondition.Kind.DAMAGE, damage + "; " + text))
+                      .orElse(createCondition(NodeCondition.Kind.MISSING_COPY, text)))
+              .or(() ->
+                  files
+                      .findManifest()
+                      .filter(manifest -> !manifest.isComplete())
+                      .map(manifest ->
+                          createCondition(
+                              NodeCondition.Kind.REPAIR,
+                              "copying sequences " + manifest.findMissingSequences())));
+      case Tailing(LogTailer tailer) ->
+          tailer
+              .findProblem()
+              .or(() -> failure)
+              .map(text -> createCondition(NodeCondition.Kind.DEGRADED, text))
+              .or(this::findQuarantine);
+      case Unplaced _ ->
+          failure
+              .map(text -> createCondition(NodeCondition.Kind.QUARANTINE, text))
+              .or(this::findQuarantine);
+      case Deleted _, Stopped _ -> Optional.empty();
+    };
   }
 
   ShardSnapshot acquireSnapshot() {
-    UnflushedBatches tail = getTail();
-    if (!tail.hasCaughtUp()) {
-      throw new UnavailableException(
-          findProblem()
-              .orElse(
-                  "the replica of partition "
-                      + files.partition()
-                      + (isPlaced ? " has not caught up" : " has moved")));
+    if (state instanceof Tailing(LogTailer tailer) && tailer.isReadable()) {
+      return new ReplicaSnapshot(tailer.getUnflushedBatches(), files, context.snapshots());
     }
-    return new ReplicaSnapshot(tail, files, context.snapshots());
+    throw new UnavailableException(
+        isPlaced()
+            ? findCondition()
+                .map(NodeCondition::message)
+                .orElse("the replica of partition " + files.partition() + " has not caught up")
+            : "the replica of partition " + files.partition() + " has moved");
   }
 
-  boolean hasReached(Position end) {
-    UnflushedBatches tail = getTail();
-    return tail.hasCaughtUp() && tail.checkpoint().position().compareTo(end) >= 0;
-  }
-
-  /** Completes {@code reached} as {@link Shards#awaitPosition} specifies. */
-  void addWaiter(Position end, long timeoutMs, CompletableFuture<Void> reached) {
-    Waiter waiter = new Waiter(end, reached);
-    waiters.add(waiter);
-    Cancellable timeout =
-        loop.schedule(
-            timeoutMs,
-            () -> {
-              waiters.remove(waiter);
-              reached.completeExceptionally(
-                  new UnavailableException(
-                      "the replica of partition %d did not reach position %s within %d ms"
-                          .formatted(files.partition(), end, timeoutMs)));
-            });
-    reached.thenRun(timeout::cancel);
-    if (completeIfReached(waiter)) {
-      waiters.remove(waiter);
-    }
+  /**
+   * Returns true only if the replica has no deleted event of the environment below {@code
+   * endSequence}, and will store none. Blocks briefly.
+   */
+  boolean hasErased(Deletion deletion, long endSequence) {
+    int environmentId = deletion.environmentId();
+    EventFilter kept = RecordedDecisions.applyDeletion(EventFilter.ALL, deletion, endSequence);
+    // Batches leave memory only after their commit, so the files are checked last.
+    return switch (state) {
+      case Tailing(LogTailer tailer) ->
+          tailer.getUnflushedBatches().hasPassed(environmentId, endSequence)
+              && files.isErased(environmentId, kept);
+      case Unplaced _, Deleted _ -> files.isErased(environmentId, kept);
+      case Recovering _, Stopped _ -> false;
+    };
   }
 
   /** Takes the present placement, and starts whatever is due; called periodically. */
   void applyPlacement(boolean isPlaced) {
-    this.isPlaced = isPlaced;
-    advanceState();
-  }
-
-  private void advanceState() {
-    LogTailer active = tailer;
-    if (active != null) {
-      if (isPlaced && files.findManifest().isPresent()) {
-        active.startDueWork();
-      } else {
-        stopTailing();
-      }
-    } else if (!isInTransition && loop.monotonicMs() >= nextTransitionMs) {
-      if (isPlaced) {
-        isDeleted = false;
-        earliestDeletionMs = Long.MIN_VALUE;
-        runTransition(recovery.prepareFiles(), _ -> startTailing());
-      } else if (loop.monotonicMs() < earliestDeletionMs) {
-        delayNextTransition();
-        runTransition(recovery.loadFiles(), _ -> {});
-      } else if (!isDeleted) {
-        delayNextTransition();
-        runTransition(recovery.deleteIfRedundant(), wasDeleted -> isDeleted = wasDeleted);
-      }
+    if (isPlaced != isPlaced()) {
+      enterState(isPlaced ? new Recovering() : new Unplaced(loop.monotonicMs()));
     }
+    startDueWork();
   }
 
   /** Stops permanently, and leaves the files on disk. */
   void shutDown() {
-    isPlaced = false;
-    nextTransitionMs = Long.MAX_VALUE;
-    stopTailing();
+    enterState(new Stopped());
+  }
+
+  private void startDueWork() {
+    if (state instanceof Tailing(LogTailer tailer)) {
+      if (files.findCompleteManifest().isPresent()) {
+        tailer.startDueWork();
+      } else {
+        enterState(new Recovering());
+      }
+    }
+    if (runningOperationCount > 0 || loop.monotonicMs() < nextOperationMs) {
+      return;
+    }
+    switch (state) {
+      case Recovering _ ->
+          runOperation(recovery.prepareFiles(), RETRY_DELAY_MS, _ -> startTailing());
+      case Tailing(LogTailer tailer) when tailer.isStalledAndFlushed() ->
+          runOperation(
+              recovery
+                  .maintainFiles(tailer.getUnflushedBatches())
+                  .thenCompose(_ -> recovery.canSkipAhead()),
+              CHECK_INTERVAL_MS,
+              canSkip -> {
+                if (canSkip) {
+                  enterState(new Recovering());
+                } else {
+                  tailer.permitStaleReads();
+                }
+              });
+      case Tailing(LogTailer tailer) ->
+          runOperation(
+              recovery.maintainFiles(tailer.getUnflushedBatches()),
+              isServing() ? CHECK_INTERVAL_MS : RETRY_DELAY_MS,
+              _ -> {});
+      case Unplaced(long earliestDeletionMs) when loop.monotonicMs() < earliestDeletionMs ->
+          runOperation(recovery.serveFiles(), CHECK_INTERVAL_MS, _ -> {});
+      case Unplaced _ ->
+          runOperation(
+              recovery.deleteIfRedundant(),
+              RETRY_DELAY_MS,
+              isDeleted -> {
+                if (isDeleted) {
+                  enterState(new Deleted());
+                }
+              });
+      case Deleted _, Stopped _ -> {}
+    }
   }
 
   private void startTailing() {
     files
-        .findManifest()
+        .findCompleteManifest()
         .ifPresent(manifest ->
-            tailer =
-                new LogTailer(
-                    context,
-                    files,
-                    manifest.checkpoint(),
-                    this::recordProgress,
-                    failure -> {
-                      recordFailure(failure);
-                      stopTailing();
-                    }));
+            enterState(
+                new Tailing(
+                    new LogTailer(
+                        context, files, manifest.checkpoint(), waiters::completeReached))));
   }
 
-  private void stopTailing() {
-    LogTailer active = tailer;
-    if (active != null) {
-      tailer = null;
-      runTransition(active.stopTailing(), _ -> {});
+  private void enterState(State next) {
+    State previous = state;
+    state = next;
+    stateChangeCount++;
+    problem = null;
+    nextOperationMs = Long.MIN_VALUE;
+    context.admission().releaseCopy(files.partition());
+    if (previous instanceof Tailing(LogTailer tailer)) {
+      runOperation(tailer.stopTailing(), 0, _ -> {});
     }
   }
 
-  private <T> void runTransition(CompletableFuture<T> transition, Consumer<T> onSuccess) {
-    isInTransition = true;
+  /** Ignores the outcome of {@code operation} if the state has changed meanwhile. */
+  private <T> void runOperation(
+      CompletableFuture<T> operation, long nextDelayMs, Consumer<T> onSuccess) {
+    long changeCountAtStart = stateChangeCount;
+    Consumer<Runnable> finishOperation =
+        handleOutcome -> {
+          runningOperationCount--;
+          if (stateChangeCount == changeCountAtStart) {
+            nextOperationMs = loop.monotonicMs() + nextDelayMs;
+            handleOutcome.run();
+          }
+          startDueWork();
+        };
+    runningOperationCount++;
     loop.onCompletion(
-        transition,
-        result -> {
-          isInTransition = false;
-          onSuccess.accept(result);
-          advanceState();
-        },
-        failure -> {
-          isInTransition = false;
-          recordFailure(failure);
-        });
-  }
-
-  private void recordProgress() {
-    problem = null;
-    waiters.removeIf(this::completeIfReached);
+        operation,
+        result ->
+            finishOperation.accept(() -> {
+              problem = null;
+              onSuccess.accept(result);
+            }),
+        failure -> finishOperation.accept(() -> recordFailure(failure)));
   }
 
   private void recordFailure(Throwable failure) {
-    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-    if (problem == null) {
+    Problem previous = problem;
+    if (previous == null) {
       LOG.warn(
-          "The replica of partition {} is unavailable; retrying: {}",
+          "The replica of partition {} has a fault; retrying: {}",
           files.partition(),
           failure.toString());
     }
-    problem = message;
-    delayNextTransition();
+    problem =
+        new Problem(
+            Objects.requireNonNullElse(failure.getMessage(), failure.toString()),
+            previous == null ? loop.monotonicMs() : previous.sinceMs());
   }
 
-  private void delayNextTransition() {
-    nextTransitionMs = Math.max(nextTransitionMs, loop.monotonicMs() + RETRY_DELAY_MS);
+  private Optional<NodeCondition> findQuarantine() {
+    return Optional.of(recovery.listQuarantinedNames())
+        .filter(names -> !names.isEmpty())
+        .map(names ->
+            createCondition(
+                NodeCondition.Kind.QUARANTINE,
+                "keeping the files " + names + ", which may have events that the replicas lack"));
   }
 
-  private boolean completeIfReached(Waiter waiter) {
-    if (hasReached(waiter.end())) {
-      waiter.reached().complete(null);
-    }
-    return waiter.reached().isDone();
+  private NodeCondition createCondition(NodeCondition.Kind kind, String text) {
+    return new NodeCondition(kind, "partition " + files.partition() + ": " + text);
   }
 
-  private UnflushedBatches getTail() {
-    LogTailer active = tailer;
-    return active != null
-        ? active.getTail()
+  boolean hasReached(Position end) {
+    return state instanceof Tailing(LogTailer tailer)
+        && tailer.isReadable()
+        && tailer.getUnflushedBatches().checkpoint().position().compareTo(end) >= 0;
+  }
+
+  private UnflushedBatches getUnflushedBatches() {
+    return state instanceof Tailing(LogTailer tailer)
+        ? tailer.getUnflushedBatches()
         : UnflushedBatches.startAt(
-            files.findManifest().map(Manifest::checkpoint).orElse(Checkpoint.START));
+            files.findCompleteManifest().map(Manifest::checkpoint).orElse(Checkpoint.START));
   }
 }

@@ -2,15 +2,19 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.EventLoop;
 import dev.baton.log.PartitionedLog;
+import dev.baton.replica.ReplicaSettings;
 
 /** What the replicas of one node share. */
 record ReplicaContext(
     ReplicaRuntime runtime,
+    ReplicaSettings settings,
     PartitionedLog log,
     ReadBudget budget,
     OpenSnapshots snapshots,
     ProgressPublisher publisher,
     Peers peers,
+    RecordedDecisions decisions,
+    CopyAdmission admission,
     ReplicaMetrics metrics) {
   EventLoop loop() {
     return runtime.loop();

@@ -1,51 +1,126 @@
 package dev.baton.replica.lifecycle;
 
-import dev.baton.common.CorruptDataException;
+import dev.baton.common.Backoff;
+import dev.baton.common.BatonException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
-import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardRepair;
+import dev.baton.replica.file.ShardWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides where a replica's files come from, and when they may go. Files are deleted only when the
- * log or another node has their events. One operation runs at a time.
+ * Decides where a replica's lacking events come from, and when its files may go. The sources are,
+ * in order, its own unlisted files, placed peers, other query nodes and the log. One operation runs
+ * at a time.
  */
 final class ReplicaRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRecovery.class);
+
+  /** A node that has the events of a gap may return at any time. */
+  private static final Backoff GAP_SEARCHES = new Backoff(2_000, 30_000);
+
   private final ReplicaContext context;
   private final Peers peers;
   private final ShardFiles files;
+  private final ShardRepair repair;
   private final int partition;
-  private final PeerCopier copier;
+  private volatile List<String> quarantinedNames = List.of();
+  private volatile boolean isBehindPeer;
+  private int gapSearchCount;
+  private long nextGapSearchMs = Long.MIN_VALUE;
 
   ReplicaRecovery(ReplicaContext context, ShardFiles files) {
     this.context = context;
     this.peers = context.peers();
     this.files = files;
+    this.repair = new ShardRepair(files);
     this.partition = files.partition();
-    this.copier = new PeerCopier(context, files);
   }
 
-  /** Opens the stored files, if there are any, so that peers can read them. */
-  CompletableFuture<Void> loadFiles() {
-    return submitTask(files::loadFiles);
+  /** Returns the unlisted files that can be neither used nor deleted. */
+  List<String> listQuarantinedNames() {
+    return quarantinedNames;
   }
 
-  /** Completes once the files are valid, and the log is retained from their checkpoint. */
+  /** Completes once no event is missing, and the log is retained from the files' checkpoint. */
   CompletableFuture<Void> prepareFiles() {
-    return loadFiles()
-        .thenCompose(_ -> context.publisher().retainLog(partition, getCommittedPosition()))
+    gapSearchCount = 0;
+    nextGapSearchMs = Long.MIN_VALUE;
+    return submitTask(files::loadFiles)
+        .thenCompose(_ -> retainLog())
         .thenCompose(logStart ->
-            files
-                    .findManifest()
-                    .filter(manifest -> manifest.reachesPosition(logStart.position()))
-                    .isPresent()
+            isContinuedBy(logStart) && !isBehindPeer
                 ? CompletableFuture.completedFuture(null)
-                : rebuildFiles(logStart));
+                : repairFiles(logStart));
+  }
+
+  /**
+   * Completes with whether {@link #prepareFiles} could advance a replica that cannot read the log.
+   */
+  CompletableFuture<Boolean> canSkipAhead() {
+    return retainLog()
+        .thenCombine(
+            findCopies(),
+            (logStart, copies) -> {
+              isBehindPeer =
+                  Peers.findLatest(copies)
+                      .filter(latest ->
+                          latest.checkpoint().sequence()
+                              > files.getManifest().checkpoint().sequence())
+                      .isPresent();
+              return isBehindPeer || !isContinuedBy(logStart);
+            });
+  }
+
+  /**
+   * Checks the directory of a replica that has read the log up to {@code tail}, and fills its gaps.
+   */
+  CompletableFuture<Void> maintainFiles(UnflushedBatches tail) {
+    boolean hasCaughtUp = tail.hasCaughtUp();
+    long endSequence = tail.checkpoint().sequence();
+    boolean searchesGaps =
+        !hasLocalRetention()
+            && context.loop().monotonicMs() >= nextGapSearchMs
+            && files.findManifest().filter(manifest -> !manifest.findGaps().isEmpty()).isPresent();
+    if (searchesGaps) {
+      nextGapSearchMs =
+          context.loop().monotonicMs() + GAP_SEARCHES.computeDelayMs(++gapSearchCount);
+    }
+    return submitTask(
+            () -> {
+              repair.deleteLossRequest();
+              files.verifyNames();
+              if (hasCaughtUp) {
+                quarantinedNames = repair.deleteRedundantFiles(endSequence);
+              }
+            })
+        .thenCompose(_ ->
+            searchesGaps
+                ? findCopies().thenCompose(copies -> submitCopy(() -> copyLackingEvents(copies)))
+                : CompletableFuture.completedFuture(null));
+  }
+
+  /** Opens the files of an unplaced replica, so that peers can read them. */
+  CompletableFuture<Void> serveFiles() {
+    return submitTask(() -> {
+      files.loadFiles();
+      repair.deleteLossRequest();
+      if (files.findManifest().filter(manifest -> !manifest.isComplete()).isPresent()) {
+        repair.insertUnlistedFiles();
+      }
+    });
   }
 
   /**
@@ -54,57 +129,165 @@ final class ReplicaRecovery {
    */
   CompletableFuture<Boolean> deleteIfRedundant() {
     List<String> placedNodes = peers.listPlacedNodes(partition);
-    return loadFiles()
-        .thenCompose(_ -> peers.findHolders(placedNodes, partition, getCommittedPosition()))
-        .thenCompose(holders ->
-            holders.isEmpty() || !holders.equals(placedNodes)
-                ? CompletableFuture.completedFuture(false)
-                : submitTask(this::deleteFiles).thenApply(_ -> true));
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    return serveFiles()
+        .thenCompose(_ -> peers.findCopies(placedNodes, partition))
+        .thenCompose(copies ->
+            submitTask(() ->
+                isDeleted.set(
+                    !copies.isEmpty()
+                        && copies.size() == placedNodes.size()
+                        && deleteIfCopied(copies))))
+        .thenApply(_ -> isDeleted.get());
   }
 
-  private void deleteFiles() throws IOException {
-    copier.discardCopiesExcept(List.of());
-    files.deleteFiles();
+  private boolean deleteIfCopied(List<Peers.Copy> copies) throws IOException {
+    if (!copies.stream()
+        .map(Peers.Copy::manifest)
+        .allMatch(manifest ->
+            manifest.isComplete() && manifest.reachesPosition(getCommittedPosition()))) {
+      return false;
+    }
+    quarantinedNames =
+        repair.deleteIfCopied(
+            collectSequences(hasLocalRetention() ? List.of() : copies, Manifest::findGaps),
+            copies.stream()
+                .mapToLong(copy -> copy.manifest().checkpoint().sequence())
+                .min()
+                .orElseThrow());
+    return quarantinedNames.isEmpty();
   }
 
-  /** Prefers a placed peer; then the log if it has every event; then a former replica. */
-  private CompletableFuture<Void> rebuildFiles(Checkpoint logStart) {
-    return peers
-        .findHolders(peers.listPlacedNodes(partition), partition, logStart.position())
-        .thenCompose(holders ->
-            holders.isEmpty() && logStart.sequence() > 0
-                ? peers.findHolders(peers.listQueryNodes(), partition, logStart.position())
-                : CompletableFuture.completedFuture(holders))
-        .thenCompose(holders ->
-            DiskTask.submitTask(
-                context.runtime().copyExecutor(), () -> restoreFiles(holders, logStart)));
+  private CompletableFuture<Void> repairFiles(Checkpoint logStart) {
+    return findCopies()
+        .thenComposeAsync(
+            copies -> {
+              admitCopy(copies);
+              List<String> failures = new ArrayList<>();
+              return submitCopy(
+                      () -> {
+                        skipAhead(logStart, copies);
+                        failures.addAll(copyLackingEvents(copies));
+                      })
+                  .thenComposeAsync(
+                      _ -> LogRefill.refillFiles(context, files, logStart), context.loop())
+                  .thenCompose(_ -> submitTask(() -> finishRepair(copies, failures)));
+            },
+            context.loop());
   }
 
-  private void restoreFiles(List<String> holders, Checkpoint logStart) throws IOException {
-    String problem = "no other node has them";
-    for (String holder : holders) {
+  private void admitCopy(List<Peers.Copy> copies) {
+    context
+        .admission()
+        .admitCopy(
+            partition,
+            Peers.findLatest(copies).map(Manifest::sizeBytes).orElse(0L),
+            peers
+                .findReplacedNode(partition)
+                .filter(name -> copies.stream().noneMatch(copy -> copy.nodeName().equals(name)))
+                .isPresent());
+  }
+
+  /** Prefers a peer's checkpoint, because copying its files is faster than reading the log. */
+  private void skipAhead(Checkpoint logStart, List<Peers.Copy> copies) throws IOException {
+    if (isBehindPeer
+        || files
+            .findManifest()
+            .filter(manifest -> manifest.reachesPosition(logStart.position()))
+            .isEmpty()) {
+      Optional<Manifest> latest = Peers.findLatest(copies);
+      if (latest.isPresent()) {
+        repair.skipTo(latest.get());
+      }
+      repair.skipTo(logStart);
+      isBehindPeer = false;
+    }
+  }
+
+  /** Returns the failures of single peers. */
+  private List<String> copyLackingEvents(List<Peers.Copy> copies) throws IOException {
+    new ShardWriter(files).applyStarts(context.decisions().getStarts(partition));
+    repair.insertUnlistedFiles();
+    List<String> failures = new ArrayList<>();
+    for (Peers.Copy copy : copies) {
       try {
-        copier.copyReplica(holder);
-        return;
-      } catch (UnavailableException | CorruptDataException e) {
-        problem = "copying from " + holder + " failed: " + e.getMessage();
+        long copiedBytes = repair.copyFrom(copy);
+        if (copiedBytes > 0) {
+          context.metrics().rebuilds.increment();
+          context.metrics().copiedBytes.increment((double) copiedBytes);
+          LOG.info("Copied {} bytes of partition {} from {}", copiedBytes, partition, copy);
+        }
+      } catch (BatonException e) {
+        failures.add("copying from " + copy + " failed: " + e.getMessage());
       }
     }
-    if (logStart.sequence() == 0) {
-      files.replaceFiles(new PartitionProgress(logStart, List.of()), 0, List.of());
-    } else if (!files.tryAcceptLoss(logStart)) {
-      throw new UnavailableException(
-          "the events below sequence %d are no longer in the log, and %s"
-              .formatted(logStart.sequence(), problem));
+    return failures;
+  }
+
+  /**
+   * A loss that one replica has accepted holds for all, unless a copy that failed might still undo
+   * it.
+   */
+  private void finishRepair(List<Peers.Copy> copies, List<String> failures) throws IOException {
+    SequenceSet accepted =
+        collectSequences(copies, Manifest::findGaps)
+            .subtract(collectSequences(copies, Manifest::findStoredSequences))
+            .intersect(files.getManifest().findMissingSequences());
+    if (!accepted.isEmpty()) {
+      if (hasLocalRetention()) {
+        new ShardWriter(files).dropFilesBelow(accepted.ranges().getLast().endSequence());
+      }
+      repair.acceptGaps(accepted);
     }
-    copier.discardCopiesExcept(List.of());
+    repair.acceptLossIfRequested();
+    if (!files.getManifest().isComplete()) {
+      throw new UnavailableException(
+          "the events with sequences %s are no longer in the log, and %s"
+              .formatted(
+                  files.getManifest().findMissingSequences(),
+                  failures.isEmpty() ? "no other node has them" : failures.getLast()));
+    }
+  }
+
+  private static SequenceSet collectSequences(
+      List<Peers.Copy> copies, Function<Manifest, SequenceSet> select) {
+    return new SequenceSet(
+        copies.stream().flatMap(copy -> select.apply(copy.manifest()).ranges().stream()).toList());
+  }
+
+  /** At feature level 1, a replica cannot tell what retention has dropped from what was lost. */
+  private boolean hasLocalRetention() {
+    return !files.recordsHistory() && context.settings().hasLimit();
+  }
+
+  private CompletableFuture<List<Peers.Copy>> findCopies() {
+    return peers.findCopies(peers.listQueryNodes(partition), partition);
+  }
+
+  private CompletableFuture<Checkpoint> retainLog() {
+    return context.publisher().retainLog(partition, getCommittedPosition());
+  }
+
+  private boolean isContinuedBy(Checkpoint logStart) {
+    return files
+        .findCompleteManifest()
+        .filter(manifest -> manifest.reachesPosition(logStart.position()))
+        .isPresent();
   }
 
   private Position getCommittedPosition() {
-    return files.findManifest().map(Manifest::checkpoint).orElse(Checkpoint.START).position();
+    return files
+        .findCompleteManifest()
+        .map(Manifest::checkpoint)
+        .orElse(Checkpoint.START)
+        .position();
   }
 
   private CompletableFuture<Void> submitTask(DiskTask task) {
     return DiskTask.submitTask(context.runtime().diskExecutor(), task);
+  }
+
+  private CompletableFuture<Void> submitCopy(DiskTask task) {
+    return DiskTask.submitTask(context.runtime().copyExecutor(), task);
   }
 }

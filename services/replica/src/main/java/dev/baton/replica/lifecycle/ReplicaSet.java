@@ -14,8 +14,8 @@ import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.Shards;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardStorage;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,19 +28,22 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class ReplicaSet implements Shards {
   private static final long TICK_MS = 250;
-  private static final int MAX_REPORTED_PROBLEM_COUNT = 3;
 
   private final String nodeName;
   private final EventLoop loop;
   private final ClusterSettings cluster;
   private final TableCache<Placement> placements;
   private final ReplicaContext context;
+  private final ShardStorage storage;
+  private final RetentionEnforcer retention;
   private final Maintenance maintenance;
 
   /** Entries are added on the loop and never removed, so that one object owns each directory. */
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
 
-  /** Set once all replicas have caught up. One that is added later leaves the node ready. */
+  /**
+   * Set once each replica has caught up or has a lasting fault. From then on the node stays ready.
+   */
   private volatile boolean hasStarted;
 
   private boolean isStopped;
@@ -56,18 +59,36 @@ public final class ReplicaSet implements Shards {
     context =
         new ReplicaContext(
             runtime,
+            settings,
             log,
             new ReadBudget(loop, runtime.bufferBytes()),
             new OpenSnapshots(runtime.bufferBytes()),
             new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
-            new Peers(node),
+            new Peers(node.cluster(), nodeName),
+            new RecordedDecisions(node.cluster()),
+            new CopyAdmission(loop, settings, replicas.values()),
             new ReplicaMetrics(node.cluster().meters()));
-    maintenance = new Maintenance(context, settings, replicas.values());
+    storage =
+        new ShardStorage(
+            runtime.disk(),
+            cluster.clusterId(),
+            node.cluster().watchFeatures(),
+            context.decisions());
+    retention =
+        new RetentionEnforcer(
+            context, replicas.values(), node.cluster().awaitTable(Tables.ENVIRONMENTS));
+    maintenance = new Maintenance(context, replicas.values());
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());
     Peers.serveFiles(
         node.rpc(), partition -> getReplica(partition).files(), runtime.diskExecutor());
+    new StorageReports(context, replicas).addMethods(node.rpc());
     node.health().addReadinessCheck(this::listProblems);
+    node.health()
+        .addConditionSource(() ->
+            replicas.values().stream()
+                .flatMap(replica -> replica.findCondition().stream())
+                .toList());
     node.health().addPartitionSource(this::listStatuses);
     loop.execute(this::runTick);
   }
@@ -81,13 +102,13 @@ public final class ReplicaSet implements Shards {
   public CompletableFuture<Void> awaitPosition(int partition, Position end, long timeoutMs) {
     Replica replica = replicas.get(partition);
     if (replica == null || !replica.isPlaced()) {
-      return CompletableFuture.failedFuture(describeAbsence(partition));
+      return CompletableFuture.failedFuture(createAbsenceException(partition));
     }
     if (replica.hasReached(end)) {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> reached = new CompletableFuture<>();
-    loop.execute(() -> replica.addWaiter(end, timeoutMs, reached));
+    loop.execute(() -> replica.waiters().addWaiter(end, timeoutMs, reached));
     return reached;
   }
 
@@ -121,10 +142,11 @@ public final class ReplicaSet implements Shards {
         .publisher()
         .publishIfDue(
             replicas.values().stream().filter(Replica::isPlaced).map(Replica::files).toList());
+    retention.startDueWork();
     maintenance.startDueWork();
     if (!hasStarted
         && placementCount == cluster.partitionCount()
-        && replicas.values().stream().noneMatch(Replica::isRecovering)) {
+        && replicas.values().stream().noneMatch(Replica::isCatchingUp)) {
       hasStarted = true;
     }
   }
@@ -138,39 +160,31 @@ public final class ReplicaSet implements Shards {
 
   private Replica addReplica(int partition) {
     return replicas.computeIfAbsent(
-        partition,
-        _ ->
-            new Replica(
-                context, new ShardFiles(context.runtime().disk(), cluster.clusterId(), partition)));
+        partition, _ -> new Replica(context, new ShardFiles(storage, partition)));
   }
 
   private Replica getReplica(int partition) {
     Replica replica = replicas.get(partition);
     if (replica == null) {
-      throw describeAbsence(partition);
+      throw createAbsenceException(partition);
     }
     return replica;
   }
 
-  private UnavailableException describeAbsence(int partition) {
+  private UnavailableException createAbsenceException(int partition) {
     return new UnavailableException(
         "node " + nodeName + " has no replica of partition " + partition);
   }
 
   private List<String> listProblems() {
-    List<String> problems = new ArrayList<>();
-    if (!hasStarted) {
-      long recoveringCount = replicas.values().stream().filter(Replica::isRecovering).count();
-      problems.add(
-          recoveringCount == 0
-              ? "waiting for the placement of replicas"
-              : recoveringCount + " replicas have not caught up");
+    if (hasStarted) {
+      return List.of();
     }
-    replicas.values().stream()
-        .flatMap(replica -> replica.findProblem().stream())
-        .limit(MAX_REPORTED_PROBLEM_COUNT)
-        .forEach(problems::add);
-    return problems;
+    long behindCount = replicas.values().stream().filter(Replica::isCatchingUp).count();
+    return List.of(
+        behindCount == 0
+            ? "waiting for the placement of replicas"
+            : behindCount + " replicas have not caught up");
   }
 
   private List<PartitionStatus> listStatuses() {

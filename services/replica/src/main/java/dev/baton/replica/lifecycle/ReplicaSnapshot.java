@@ -5,21 +5,26 @@ import dev.baton.block.BlockHeader;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.SequenceRange;
 import dev.baton.replica.History;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.StoredBlock;
 import dev.baton.replica.file.BlockFilter;
+import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.LogBlock;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardFiles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +40,11 @@ final class ReplicaSnapshot implements ShardSnapshot {
   private final long freshAsOfMs;
   private final FileSet files;
   private final Checkpoint committed;
+  private final List<SequenceRange> unflushedGaps;
+
+  /** By environment ID. Each is fixed at its first use, so that the history matches the blocks. */
+  private final Map<Integer, EventFilter> filters = new ConcurrentHashMap<>();
+
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable UnflushedBatches retainedTail;
 
@@ -47,10 +57,11 @@ final class ReplicaSnapshot implements ShardSnapshot {
     this.freshAsOfMs = tail.freshAsOfMs();
     this.files = shard.acquireFiles();
     this.committed = files.manifest().checkpoint();
-    if (committed.sequence() < tail.firstSequence()) {
+    this.unflushedGaps = tail.gaps();
+    if (!files.manifest().isComplete() || committed.sequence() < tail.firstSequence()) {
       files.close();
       throw new UnavailableException(
-          "the replica of partition " + shard.partition() + " was just rebuilt");
+          "the replica of partition " + shard.partition() + " is being repaired");
     }
     openSnapshots.addSnapshot(this);
   }
@@ -62,7 +73,21 @@ final class ReplicaSnapshot implements ShardSnapshot {
 
   @Override
   public Optional<History> findHistory(int environmentId) {
-    return Optional.empty();
+    if (!shard.recordsHistory()) {
+      return Optional.empty();
+    }
+    List<SequenceRange> lacking =
+        new SequenceSet(unflushedGaps)
+            .subtract(SequenceSet.of(0, committed.sequence()))
+            .union(files.manifest().findGaps())
+            .union(
+                SequenceSet.of(
+                    0, Math.min(getFilter(environmentId).firstSequence(), checkpoint().sequence())))
+            .ranges();
+    return Optional.of(
+        lacking.isEmpty() || lacking.getFirst().firstSequence() > 0
+            ? new History(0, lacking)
+            : new History(lacking.getFirst().endSequence(), lacking.subList(1, lacking.size())));
   }
 
   @Override
@@ -102,6 +127,10 @@ final class ReplicaSnapshot implements ShardSnapshot {
     retainedTail = null;
   }
 
+  private EventFilter getFilter(int environmentId) {
+    return filters.computeIfAbsent(environmentId, shard::getFilter);
+  }
+
   private UnflushedBatches getTail() {
     UnflushedBatches tail = retainedTail;
     if (tail == null) {
@@ -113,13 +142,15 @@ final class ReplicaSnapshot implements ShardSnapshot {
 
   private List<StoredBlock> listUnflushedBlocks(BlockFilter filter) {
     UnflushedBatches tail = getTail();
+    EventFilter kept = getFilter(filter.environmentId()).simplifyFrom(committed.sequence());
     List<StoredBlock> matching = new ArrayList<>();
     for (int i = 0; i < tail.blockCount(); i++) {
       LogBlock block = tail.blocks()[i];
       if (block.environmentId() == filter.environmentId()
           && block.endSequence() > committed.sequence()
           && filter.isMatch(block)) {
-        matching.add(new UnflushedBlock(this, i, block.header(), block.endSequence()));
+        kept.filterBlock(new UnflushedBlock(this, i, block.header(), block.endSequence()))
+            .ifPresent(matching::add);
       }
     }
     return matching;
@@ -158,7 +189,8 @@ final class ReplicaSnapshot implements ShardSnapshot {
         blocks =
             (isInTail
                     ? listUnflushedBlocks(filter)
-                    : files.listBlocks(remainingFiles.next(), filter))
+                    : files.listBlocks(
+                        remainingFiles.next(), filter, getFilter(filter.environmentId())))
                 .iterator();
       }
       return blocks.hasNext();

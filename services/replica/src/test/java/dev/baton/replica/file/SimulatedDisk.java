@@ -26,7 +26,17 @@ public final class SimulatedDisk implements Disk {
     void beforeWrite() throws IOException;
   }
 
+  /** What can happen to one file. */
+  public enum Damage {
+    FLIPPED_BIT,
+    ZEROED,
+    TRUNCATED,
+    DELETED,
+    READ_ERRORS
+  }
+
   private static final class Inode {
+    boolean hasReadErrors;
     byte[] bytes = new byte[0];
     int syncedLength;
   }
@@ -68,6 +78,7 @@ public final class SimulatedDisk implements Disk {
         directory.names.forEach((name, inode) -> {
           Inode copied = new Inode();
           copied.bytes = inode.bytes.clone();
+          copied.hasReadErrors = inode.hasReadErrors;
           copied.syncedLength = inode.bytes.length;
           copy.getDirectory(partition).names.put(name, copied);
           copy.getDirectory(partition).syncedNames.put(name, copied);
@@ -78,6 +89,46 @@ public final class SimulatedDisk implements Disk {
   /** Overwrites a file with zeros. */
   public void eraseFile(int partition, String name) {
     Arrays.fill(getDirectory(partition).names.get(name).bytes, (byte) 0);
+  }
+
+  public void damageFile(int partition, String name, Damage damage) {
+    Directory directory = getDirectory(partition);
+    Inode file = directory.names.get(name);
+    int offset = random.nextInt(Math.max(1, file.bytes.length));
+    switch (damage) {
+      case FLIPPED_BIT -> {
+        if (offset < file.bytes.length) {
+          file.bytes[offset] ^= 1;
+        }
+      }
+      case ZEROED -> eraseFile(partition, name);
+      case TRUNCATED -> {
+        file.bytes = Arrays.copyOf(file.bytes, offset);
+        file.syncedLength = offset;
+      }
+      case DELETED -> {
+        directory.names.remove(name);
+        directory.syncedNames.remove(name);
+      }
+      case READ_ERRORS -> file.hasReadErrors = true;
+    }
+  }
+
+  public void endReadErrors(int partition) {
+    getDirectory(partition).names.values().forEach(file -> file.hasReadErrors = false);
+  }
+
+  public byte[] readFile(int partition, String name) {
+    return getDirectory(partition).names.get(name).bytes.clone();
+  }
+
+  /** Creates or replaces a file durably, as an operator would. */
+  public void writeFile(int partition, String name, byte[] bytes) {
+    Inode file = new Inode();
+    file.bytes = bytes;
+    file.syncedLength = bytes.length;
+    getDirectory(partition).names.put(name, file);
+    getDirectory(partition).syncedNames.put(name, file);
   }
 
   /** Flips one bit of a random file, or truncates the file. */
@@ -217,6 +268,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void readBytes(long offset, byte[] target, int length) throws IOException {
       assertThat(isClosed).as("the file is closed").isFalse();
+      if (inode.hasReadErrors) {
+        throw new IOException("Input/output error");
+      }
       if (offset + length > inode.bytes.length) {
         throw new EOFException();
       }

@@ -11,16 +11,17 @@ import dev.baton.log.EpochBoundary;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
 import dev.baton.log.simulation.SimulatedProcess;
-import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.replica.History;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.StoredBlock;
 import dev.baton.replica.TestCluster;
 import dev.baton.replica.TestEvents;
-import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardRepair;
 import dev.baton.replica.file.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,15 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Scripted scenarios of a node's replicas in virtual time. */
-class ReplicaSetTest {
-  private static final int ENVIRONMENT = 7;
-  private static final ReplicaSettings UNLIMITED = new ReplicaSettings(0, 0);
-
-  private final Simulation simulation = new Simulation(1);
-  private final TestCluster cluster = new TestCluster("first", 1);
-  private final InMemoryPartitionedLog log =
-      new InMemoryPartitionedLog(new SimulatedProcess(simulation, "log"));
-
+class ReplicaSetTest extends ReplicaScenario {
   @Test
   void becomesReadyOnAnIdlePartitionAndPublishesItsEpochBoundary() {
     SimulatedQueryNode node = startNode("a", UNLIMITED);
@@ -95,6 +88,7 @@ class ReplicaSetTest {
     SimulatedQueryNode node = startPlacedNode(new ReplicaSettings(60_000, 0));
     appendBatches(20, 1, 1_000);
     try (ShardSnapshot snapshot = node.replicas().acquireSnapshot(0)) {
+      assertThat(snapshot.findHistory(ENVIRONMENT)).contains(new History(0, List.of()));
       simulation.advanceTime(90_000);
       assertThat(readEvents(node)).isEmpty();
       assertThat(TestEvents.readEvents(snapshot, ENVIRONMENT)).isEqualTo(listLoggedEvents());
@@ -152,7 +146,8 @@ class ReplicaSetTest {
     SimulatedQueryNode node = startPlacedNode(UNLIMITED);
     node.disk.setUsableBytes(0);
     appendBatches(1_000, 100, 100);
-    assertThat(node.listProblems()).singleElement().asString().contains("the disk is full");
+    assertThat(node.isReady()).isTrue();
+    assertThat(node.listConditions()).singleElement().asString().contains("the disk is full");
     assertThat(node.getGauge("baton.store.buffered.bytes"))
         .isLessThan(2.0 * SimulatedQueryNode.BUFFER_BYTES);
     assertThat(cluster.findProgress("a", 0).orElseThrow().checkpoint()).isEqualTo(Checkpoint.START);
@@ -172,46 +167,12 @@ class ReplicaSetTest {
     appendBatches(1, 2, 60_000);
     assertThatThrownBy(() -> readEvents(node))
         .isInstanceOf(UnavailableException.class)
-        .hasMessageContaining("below sequence 5 are no longer in the log");
+        .hasMessageContaining("sequences 0 to 4 are no longer in the log");
 
-    node.disk.openDirectory(0).createFile(ShardFiles.ACCEPT_LOSS_NAME).close();
+    node.disk.openDirectory(0).createFile(ShardRepair.ACCEPT_LOSS_NAME).close();
     simulation.advanceTime(5_000);
     assertThat(readEvents(node)).isEqualTo(listLoggedEvents().subList(5, 7));
-    assertThat(node.disk.listFiles(0)).doesNotContain(ShardFiles.ACCEPT_LOSS_NAME);
-  }
-
-  @Test
-  void keepsTheFilesAfterACorruptOneWhenLossIsAccepted() throws IOException {
-    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
-    for (int file = 1; file <= 3; file++) {
-      appendAndTrim();
-    }
-    node.crashProcess();
-    node.disk.eraseFile(0, "2.data");
-    simulation.advanceTime(30_000);
-    assertThatThrownBy(() -> readEvents(node)).isInstanceOf(UnavailableException.class);
-
-    node.disk.openDirectory(0).createFile(ShardFiles.ACCEPT_LOSS_NAME).close();
-    simulation.advanceTime(5_000);
-    assertThat(readEvents(node)).isEqualTo(listLoggedEvents().subList(10, 15));
-  }
-
-  @Test
-  void deletesCorruptFilesThatLeaveNoSpaceForThePeersCopy() {
-    SimulatedQueryNode node = startNode("b", UNLIMITED);
-    startPlacedNode(UNLIMITED);
-    cluster.placeReplicas(0, List.of("a", "b"));
-    appendAndTrim();
-    node.crashProcess();
-    node.disk.eraseFile(0, "manifest");
-    assertThat(node.disk.listFiles(0)).contains("1.data");
-    node.disk.setUsableBytes(100);
-    simulation.advanceTime(30_000);
-    assertThat(node.disk.listFiles(0)).isEmpty();
-
-    node.disk.setUsableBytes(Long.MAX_VALUE);
-    simulation.advanceTime(5_000);
-    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
+    assertThat(node.disk.listFiles(0)).doesNotContain(ShardRepair.ACCEPT_LOSS_NAME);
   }
 
   @Test
@@ -249,7 +210,15 @@ class ReplicaSetTest {
             cluster,
             new InMemoryPartitionedLog(new SimulatedProcess(simulation, "other")),
             original.disk.copyDisk());
-    assertThatThrownBy(() -> readEvents(node)).hasMessageContaining("the log does not continue");
+    assertThat(node.listConditions())
+        .singleElement()
+        .asString()
+        .contains("the log does not continue");
+    assertThat(node.isReady()).isTrue();
+    try (ShardSnapshot snapshot = node.replicas().acquireSnapshot(0)) {
+      assertThat(snapshot.freshAsOfMs()).isEqualTo(ReadResult.NEVER_FRESH);
+      assertThat(TestEvents.readEvents(snapshot, ENVIRONMENT)).isEqualTo(listLoggedEvents());
+    }
     assertThat(node.disk.listFiles(0)).containsExactly("1.data", "manifest");
   }
 
@@ -281,43 +250,5 @@ class ReplicaSetTest {
     node.disk = disk;
     simulation.advanceTime(30_000);
     return node;
-  }
-
-  private SimulatedQueryNode startNode(String name, ReplicaSettings settings) {
-    SimulatedQueryNode node = new SimulatedQueryNode(simulation, cluster, log, name, settings);
-    simulation.advanceTime(2_000);
-    return node;
-  }
-
-  private SimulatedQueryNode startPlacedNode(ReplicaSettings settings) {
-    placeReplicas("a");
-    return startNode("a", settings);
-  }
-
-  private void placeReplicas(String nodeName) {
-    cluster.placeReplicas(0, List.of(nodeName));
-    simulation.advanceTime(2_500);
-  }
-
-  private void appendAndTrim() {
-    appendBatches(1, 5, 20_000);
-    cluster.trimLog(0);
-  }
-
-  private void appendBatches(int batchCount, int eventCount, long intervalMs) {
-    for (int i = 0; i < batchCount; i++) {
-      TestEvents.appendEvents(log, 0, ENVIRONMENT, eventCount);
-      simulation.advanceTime(intervalMs);
-    }
-  }
-
-  private static List<TestEvents.Event> readEvents(SimulatedQueryNode node) {
-    try (ShardSnapshot snapshot = node.replicas().acquireSnapshot(0)) {
-      return TestEvents.readEvents(snapshot, ENVIRONMENT);
-    }
-  }
-
-  private List<TestEvents.Event> listLoggedEvents() {
-    return TestEvents.listLoggedEvents(log, 0, ENVIRONMENT, Long.MAX_VALUE);
   }
 }

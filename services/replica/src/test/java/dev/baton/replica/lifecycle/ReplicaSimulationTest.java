@@ -1,6 +1,7 @@
 package dev.baton.replica.lifecycle;
 
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.FeatureGate;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.simulation.SimulatedProcess;
@@ -10,6 +11,7 @@ import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.TestCluster;
 import dev.baton.replica.TestEvents;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardStorage;
 import dev.baton.replica.file.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,13 +120,16 @@ class ReplicaSimulationTest {
     }
 
     private boolean hasDurableCopy(SimulatedQueryNode node) {
-      ShardFiles files = new ShardFiles(node.disk.copyDisk(), "simulated", PARTITION);
+      ShardFiles files =
+          new ShardFiles(
+              new ShardStorage(node.disk.copyDisk(), "simulated", FeatureGate.ALL_ENABLED),
+              PARTITION);
       try {
         files.loadFiles();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      return files.findManifest().isPresent() && readCheckedPrefix(node).isPresent();
+      return files.findCompleteManifest().isPresent() && readCheckedPrefix(node).isPresent();
     }
 
     private void placeReplicas(List<SimulatedQueryNode> replicas) {

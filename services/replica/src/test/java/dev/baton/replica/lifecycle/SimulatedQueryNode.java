@@ -1,14 +1,26 @@
 package dev.baton.replica.lifecycle;
 
+import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
+import dev.baton.node.StorageMethods;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.ShardSnapshot;
+import dev.baton.replica.StoredBlock;
 import dev.baton.replica.TestCluster;
+import dev.baton.replica.TestEvents;
+import dev.baton.replica.file.BlockFilter;
+import dev.baton.replica.file.EventFilter;
+import dev.baton.replica.file.FileSet;
+import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardStorage;
 import dev.baton.replica.file.SimulatedDisk;
+import dev.baton.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -62,6 +74,51 @@ final class SimulatedQueryNode {
     return context.health().getStatus().problems();
   }
 
+  List<NodeCondition> listConditions() {
+    return context.health().listConditions();
+  }
+
+  /**
+   * Returns an environment's events in the files of partition 0, including those that queries no
+   * longer see.
+   */
+  List<TestEvents.Event> readStoredEvents(int environmentId) {
+    ShardFiles shard =
+        new ShardFiles(
+            new ShardStorage(
+                disk.copyDisk(),
+                context.cluster().awaitSettings().clusterId(),
+                FeatureGate.ALL_ENABLED),
+            0);
+    try {
+      shard.loadFiles();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (shard.findManifest().isEmpty()) {
+      return List.of();
+    }
+    BlockFilter filter = new BlockFilter(environmentId, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+    try (FileSet files = shard.acquireFiles()) {
+      return TestEvents.readEvents(
+          files.manifest().files().stream()
+              .<StoredBlock>flatMap(
+                  file -> files.listBlocks(file, filter, EventFilter.ALL).stream())
+              .toList());
+    }
+  }
+
+  boolean reportsErased(Deletion deletion) {
+    return !process.isCrashed()
+        && !callNode(StorageMethods.FILTER_ERASED, new StorageMethods.Deletions(List.of(deletion)))
+            .deletions()
+            .isEmpty();
+  }
+
+  <Q, R> R callNode(RpcMethod<Q, R> method, Q request) {
+    return cluster.call(context.self().rpcEndpoint(), method, request, 0).join();
+  }
+
   ReplicaSet replicas() {
     return replicas;
   }
@@ -86,18 +143,22 @@ final class SimulatedQueryNode {
 
   /** Kills the process, mostly with a power loss. */
   void crashProcess() {
-    if (process.isCrashed()) {
-      return;
+    if (!process.isCrashed()) {
+      stopProcess();
+      simulation.schedule(simulation.random().nextLong(5_000), this::startProcess);
     }
+  }
+
+  /** Like {@link #crashProcess}, but without the restart. */
+  void stopProcess() {
     process.crash();
     cluster.disconnectNode(name);
     if (simulation.drawBoolean(0.7)) {
       disk.losePower();
     }
-    simulation.schedule(simulation.random().nextLong(5_000), this::startProcess);
   }
 
-  private void startProcess() {
+  void startProcess() {
     process = new SimulatedProcess(simulation, name);
     context = cluster.connectNode(name, Path.of("unused"));
     disk.setWriteHook(this::injectDiskFault);

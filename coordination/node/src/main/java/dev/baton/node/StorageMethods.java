@@ -1,0 +1,25 @@
+package dev.baton.node;
+
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.transport.rpc.RpcMethod;
+import java.util.List;
+import java.util.Map;
+
+/** What controllers ask query nodes about their files, from feature level 2 on. */
+public final class StorageMethods {
+  /** A request and a reply of {@link #FILTER_ERASED}. */
+  public record Deletions(List<Deletion> deletions) {}
+
+  /** The bytes in a node's placed replicas, by partition and then by environment ID. */
+  public record StoredBytes(Map<Integer, Map<Integer, Long>> partitions) {}
+
+  /** Replies with those deletions whose events are neither on the node's disk nor in its memory. */
+  public static final RpcMethod<Deletions, Deletions> FILTER_ERASED =
+      RpcMethod.ofJson("replica.filter-erased", Deletions.class, Deletions.class);
+
+  /** The request is the caller's name. */
+  public static final RpcMethod<String, StoredBytes> MEASURE_BYTES =
+      RpcMethod.ofJson("replica.measure-bytes", String.class, StoredBytes.class);
+
+  private StorageMethods() {}
+}

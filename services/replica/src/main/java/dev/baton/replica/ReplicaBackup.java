@@ -1,0 +1,174 @@
+package dev.baton.replica;
+
+import dev.baton.common.BatonException;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.node.ClusterAccess;
+import dev.baton.replica.file.Disk;
+import dev.baton.replica.file.FileInfo;
+import dev.baton.replica.file.FileSet;
+import dev.baton.replica.file.LocalDisk;
+import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.ManifestFile;
+import dev.baton.replica.file.ShardDirectory;
+import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardRepair;
+import dev.baton.replica.file.ShardSource;
+import dev.baton.replica.file.ShardStorage;
+import dev.baton.replica.lifecycle.Peers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Copies replicas into a backup, and from there to a stopped query node. A backup has the layout of
+ * a node's {@code replicas} directory. Calls block.
+ */
+public final class ReplicaBackup {
+  /** The files of a backup, which nothing changes while they are read. */
+  private record BackupSource(Path directory, FileSet files) implements ShardSource {
+    @Override
+    public Manifest readManifest() {
+      return files.manifest();
+    }
+
+    @Override
+    public byte[] readRange(FileInfo file, long offset, int length) {
+      return files.readRange(file, offset, length);
+    }
+
+    @Override
+    public String toString() {
+      return "the backup in " + directory;
+    }
+  }
+
+  private ReplicaBackup() {}
+
+  /**
+   * Copies what the running replicas of {@code partition} have flushed into {@code
+   * replicasDirectory}, verified and synced. Intact files of an earlier backup there are reused.
+   */
+  public static void copyPartition(ClusterAccess cluster, int partition, Path replicasDirectory)
+      throws IOException {
+    ClusterSettings settings = cluster.awaitSettings();
+    Peers peers = new Peers(cluster, "");
+    List<Peers.Copy> copies =
+        Futures.awaitResult(peers.findCopies(peers.listQueryNodes(partition), partition));
+    Manifest latest =
+        Peers.findLatest(copies)
+            .orElseThrow(() ->
+                new UnavailableException(
+                    "no query node answers with a complete replica of partition " + partition));
+    ShardFiles backup =
+        new ShardFiles(
+            new ShardStorage(
+                new LocalDisk(replicasDirectory), settings.clusterId(), cluster.watchFeatures()),
+            partition);
+    try {
+      loadVerified(backup);
+      fillShard(backup, latest, copies);
+      requireComplete(backup, replicasDirectory);
+      new ShardRepair(backup).deleteRedundantFiles(backup.getManifest().checkpoint().sequence());
+    } finally {
+      backup.closeFiles();
+    }
+  }
+
+  /**
+   * Adds the events that the stopped node's replica lacks and the backup has. It deletes no event
+   * of that replica.
+   */
+  public static void restorePartition(
+      Path backupReplicasDirectory, int partition, Path nodeDataDirectory) throws IOException {
+    Disk backupDisk = new LocalDisk(backupReplicasDirectory);
+    Manifest stored = ManifestFile.readManifest(backupDisk.openDirectory(partition));
+    ShardFiles backup =
+        new ShardFiles(
+            new ShardStorage(backupDisk, stored.clusterId(), FeatureGate.ALL_ENABLED), partition);
+    // Only a manifest of version 2 shows that the cluster has left feature level 1.
+    AtomicBoolean hasVersion2 = new AtomicBoolean(!stored.fitsVersion1());
+    ShardFiles replica =
+        new ShardFiles(
+            new ShardStorage(
+                LocalDisk.ofNode(nodeDataDirectory),
+                stored.clusterId(),
+                () ->
+                    hasVersion2.get()
+                        ? Feature.REPLICA_HISTORY.level()
+                        : FeatureGate.INITIAL_LEVEL),
+            partition);
+    try {
+      backup.loadFiles();
+      loadVerified(replica);
+      replica
+          .findManifest()
+          .filter(manifest -> !manifest.arrivals().isEmpty())
+          .ifPresent(_ -> hasVersion2.set(true));
+      try (FileSet files = backup.acquireFiles()) {
+        fillShard(
+            replica, files.manifest(), List.of(new BackupSource(backupReplicasDirectory, files)));
+      }
+      if (!replica.getManifest().isComplete()) {
+        requireComplete(backup, backupReplicasDirectory);
+      }
+    } finally {
+      backup.closeFiles();
+      replica.closeFiles();
+    }
+  }
+
+  /**
+   * Lets the stopped node's replica continue at the log's start, with a gap for what no node has.
+   * It keeps all its files.
+   */
+  public static void permitGap(Path nodeDataDirectory, int partition) throws IOException {
+    ShardDirectory directory = LocalDisk.ofNode(nodeDataDirectory).openDirectory(partition);
+    directory.createFile(ShardRepair.ACCEPT_LOSS_NAME).close();
+    directory.syncDirectory();
+  }
+
+  private static void loadVerified(ShardFiles shard) throws IOException {
+    shard.loadFiles();
+    for (Optional<FileInfo> file = shard.findUnverifiedFile();
+        file.isPresent();
+        file = shard.findUnverifiedFile()) {
+      shard.verifyFile(file.get());
+    }
+  }
+
+  private static void fillShard(
+      ShardFiles shard, Manifest latest, List<? extends ShardSource> sources) throws IOException {
+    ShardRepair repair = new ShardRepair(shard);
+    repair.skipTo(latest);
+    repair.insertUnlistedFiles();
+    List<BatonException> failures = new ArrayList<>();
+    for (ShardSource source : sources) {
+      try {
+        repair.copyFrom(source);
+      } catch (BatonException e) {
+        failures.add(e);
+      }
+    }
+    repair.acceptGaps(latest.findGaps());
+    if (!shard.getManifest().isComplete() && !failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private static void requireComplete(ShardFiles backup, Path directory) {
+    if (!backup.getManifest().isComplete()) {
+      throw new CorruptDataException(
+          "the backup of partition %d in %s lacks sequences %s"
+              .formatted(
+                  backup.partition(), directory, backup.getManifest().findMissingSequences()));
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package dev.baton.replica.file;
+
+import dev.baton.common.FeatureGate;
+
+/** What the {@link ShardFiles} of one node share. */
+public record ShardStorage(Disk disk, String clusterId, FeatureGate features, Decisions decisions) {
+  /** The cluster's recorded retention decisions and deletions. Thread-safe and non-blocking. */
+  public interface Decisions {
+    EventFilter getFilter(int partition, int environmentId);
+  }
+
+  /** Describes files outside a running node, of which nothing is erased. */
+  public ShardStorage(Disk disk, String clusterId, FeatureGate features) {
+    this(disk, clusterId, features, (_, _) -> EventFilter.ALL);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.baton.replica.file;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.CorruptDataException;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.EpochBoundary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds, merges and erases the events of {@code shard}. Calls block, and write data files outside
+ * the lock that orders commits. Thread-safe.
+ */
+public record ShardWriter(ShardFiles shard) {
+  /**
+   * Stores {@code blocks}, which are all batches between the committed checkpoint and {@code end};
+   * sequences that they skip become gaps. With a {@code merger} they become row groups at once.
+   */
+  public void appendBlocks(
+      List<LogBlock> blocks,
+      Checkpoint end,
+      List<EpochBoundary> boundaries,
+      @Nullable FileMerger merger,
+      long wallClockMs)
+      throws IOException {
+    List<FileInfo> added = writeBlocks(blocks, merger, wallClockMs);
+    shard.commitChange(
+        added,
+        manifest ->
+            manifest
+                .withProgress(
+                    manifest.progress().advanceTo(end, boundaries),
+                    blocks.isEmpty()
+                        ? manifest.lastAppendTimeMs()
+                        : blocks.getLast().appendTimeMs(),
+                    recordArrival(manifest.arrivals(), added))
+                .replaceFiles(List.of(), added));
+  }
+
+  /** Replaces {@code inputs}, which are consecutive, with one merged file. */
+  public void mergeFiles(List<FileInfo> inputs, FileMerger merger) throws IOException {
+    FileInfo.Content first = inputs.getFirst().content();
+    FileInfo.Content last = inputs.getLast().content();
+    rewriteFiles(
+        inputs,
+        merger,
+        new FileInfo.Content(
+            first.firstSequence(), last.endSequence(), first.level() + 1, last.arrivalTimeMs()),
+        inputs.stream().mapToLong(FileInfo::sizeBytes).sum());
+  }
+
+  /**
+   * Deletes the files below {@code sequence} without a record of that decision, as feature level 1
+   * requires.
+   */
+  public void dropFilesBelow(long sequence) throws IOException {
+    shard.commitChange(List.of(), manifest -> manifest.dropFilesBelow(sequence));
+  }
+
+  /**
+   * Adds {@code starts} to the manifest, and deletes the files that are wholly below the
+   * partition's start.
+   */
+  public void applyStarts(HistoryStarts starts) throws IOException {
+    shard.commitChange(List.of(), manifest -> manifest.mergeStarts(starts));
+  }
+
+  /**
+   * Rewrites the oldest file that has events which are no longer kept. Returns false if there is
+   * none.
+   */
+  public boolean eraseNextFile(FileMerger merger) throws IOException {
+    try (FileSet files = shard.acquireFiles()) {
+      for (FileInfo info : files.manifest().files()) {
+        DataFile file = files.getFile(info);
+        if (!file.listEnvironmentIds().allMatch(id -> file.passesFilter(id, shard.getFilter(id)))) {
+          long keptBytes =
+              file.listEnvironmentIds()
+                  .mapToLong(id -> file.measureBytes(id, shard.getFilter(id).firstSequence()))
+                  .sum();
+          rewriteFiles(
+              List.of(info), merger, info.content(), keptBytes - ShardFiles.RESERVED_BYTES);
+          return true;
+        }
+      }
+      return false;
+    } catch (CorruptDataException e) {
+      shard.requestVerification();
+      throw e;
+    }
+  }
+
+  /** Writes one file for each run of consecutive {@code blocks}. */
+  List<FileInfo> writeBlocks(List<LogBlock> blocks, @Nullable FileMerger merger, long wallClockMs)
+      throws IOException {
+    List<FileInfo> written = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= blocks.size(); end++) {
+      if (end == blocks.size()
+          || blocks.get(end).firstSequence() > blocks.get(end - 1).endSequence()) {
+        List<LogBlock> run = blocks.subList(start, end);
+        try (PendingFile file =
+            shard.createFile(run.stream().mapToLong(LogBlock::heapBytes).sum())) {
+          written.add(
+              DataFileWriter.writeLogBlocks(file, run, shard::getFilter, merger, wallClockMs));
+        } catch (IOException e) {
+          written.forEach(shard.unlistedFiles::addFile);
+          throw e;
+        }
+        start = end;
+      }
+    }
+    return written;
+  }
+
+  private List<Arrival> recordArrival(List<Arrival> arrivals, List<FileInfo> added) {
+    if (added.isEmpty() || !shard.recordsHistory()) {
+      return arrivals;
+    }
+    FileInfo.Content last = added.getLast().content();
+    return Arrival.appendSample(arrivals, new Arrival(last.arrivalTimeMs(), last.endSequence()));
+  }
+
+  private void rewriteFiles(
+      List<FileInfo> inputs, FileMerger merger, FileInfo.Content content, long expectedBytes)
+      throws IOException {
+    FileInfo written;
+    try (FileSet files = shard.acquireFiles();
+        PendingFile output = shard.createFile(expectedBytes)) {
+      for (FileInfo input : inputs) {
+        if (!shard.verifyFile(input)) {
+          throw new ConflictException(input.name() + " must be repaired first");
+        }
+      }
+      written =
+          merger.mergeFiles(
+              inputs.stream().map(files::getFile).toList(), shard::getFilter, output, content);
+    }
+    shard.commitChange(
+        List.of(written),
+        manifest -> {
+          if (!manifest.files().containsAll(inputs)) {
+            throw new ConflictException("the inputs of " + written.name() + " were removed");
+          }
+          return manifest.replaceFiles(inputs, List.of(written));
+        });
+  }
+}

@@ -1,0 +1,103 @@
+package dev.baton.replica.lifecycle;
+
+import dev.baton.common.Versioned;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.replica.file.EventFilter;
+import dev.baton.replica.file.HistoryStarts;
+import dev.baton.replica.file.ShardStorage;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The retention decisions and deletions in the cluster's metadata. They are the only reason for
+ * which a replica hides or erases events at feature level 2, so all replicas of a partition agree.
+ * Thread-safe and non-blocking.
+ */
+final class RecordedDecisions implements ShardStorage.Decisions {
+  /** By decimal partition. Any replica may raise a start. */
+  static final Table<HistoryStarts> STARTS = new Table<>("history-starts", HistoryStarts.class, 0);
+
+  private record Key(int partition, int environmentId) {}
+
+  private final MetadataStore metadata;
+  private final TableCache<HistoryStarts> starts;
+  private final Map<Key, EventFilter> deletionFilters = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> revisions = new ConcurrentHashMap<>();
+
+  /** Blocks until the tables have loaded. */
+  RecordedDecisions(ClusterAccess cluster) {
+    metadata = cluster.metadata();
+    starts = cluster.awaitTable(STARTS);
+    starts.addListener(partition -> revisions.merge(Integer.valueOf(partition), 1L, Long::sum));
+    TableCache<Deletion> deletions = cluster.awaitTable(Tables.DELETIONS);
+    deletions.addListener(key -> deletions.getValue(key).ifPresent(this::addDeletion));
+  }
+
+  @Override
+  public EventFilter getFilter(int partition, int environmentId) {
+    return getDeletionFilter(partition, environmentId)
+        .raiseStart(getStarts(partition).getStart(environmentId));
+  }
+
+  HistoryStarts getStarts(int partition) {
+    return starts.getValue(partition).orElse(HistoryStarts.NONE);
+  }
+
+  /**
+   * Returns a number that rises after each decision on {@code partition}, and is 0 before the
+   * first.
+   */
+  long getRevision(int partition) {
+    return revisions.getOrDefault(partition, 0L);
+  }
+
+  /** Returns whether the filters have {@code deletion}. */
+  boolean containsDeletion(Deletion deletion) {
+    return deletion.endSequences().entrySet().stream()
+        .allMatch(end -> {
+          EventFilter filter = getDeletionFilter(end.getKey(), deletion.environmentId());
+          return applyDeletion(filter, deletion, end.getValue()).equals(filter);
+        });
+  }
+
+  CompletableFuture<Versioned<HistoryStarts>> recordStarts(int partition, HistoryStarts raised) {
+    return metadata.updateEntry(
+        STARTS,
+        Table.formatKey(partition),
+        stored -> {
+          HistoryStarts merged = stored.orElse(HistoryStarts.NONE).mergeWith(raised);
+          Map<Integer, Long> undeleted = new TreeMap<>(merged.environmentStarts());
+          undeleted.keySet().removeIf(id -> getDeletionFilter(partition, id).firstSequence() > 0);
+          return new HistoryStarts(merged.firstSequence(), undeleted);
+        });
+  }
+
+  private EventFilter getDeletionFilter(int partition, int environmentId) {
+    return deletionFilters.getOrDefault(new Key(partition, environmentId), EventFilter.ALL);
+  }
+
+  private void addDeletion(Deletion deletion) {
+    deletion
+        .endSequences()
+        .forEach((partition, endSequence) -> {
+          deletionFilters.put(
+              new Key(partition, deletion.environmentId()),
+              applyDeletion(
+                  getDeletionFilter(partition, deletion.environmentId()), deletion, endSequence));
+          revisions.merge(partition, 1L, Long::sum);
+        });
+  }
+
+  static EventFilter applyDeletion(EventFilter filter, Deletion deletion, long endSequence) {
+    return deletion.dataset() == null
+        ? filter.raiseStart(endSequence)
+        : filter.deleteDataset(deletion.dataset(), endSequence);
+  }
+}

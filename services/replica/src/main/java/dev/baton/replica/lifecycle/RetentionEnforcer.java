@@ -1,0 +1,138 @@
+package dev.baton.replica.lifecycle;
+
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.EventLoop;
+import dev.baton.common.Futures;
+import dev.baton.common.RepeatedStep;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.EnvironmentLimits;
+import dev.baton.replica.file.HistoryStarts;
+import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardWriter;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * Applies the {@link RetentionPolicy} to a node's placed replicas, and records its decisions.
+ * Confined to the loop.
+ */
+final class RetentionEnforcer {
+  /** A reading of a writer's clock, and this process's monotonic time when it was first seen. */
+  private record WriterClock(long appendTimeMs, long seenAtMs) {}
+
+  private static final long INTERVAL_MS = 1_000;
+
+  private final ReplicaContext context;
+  private final EventLoop loop;
+  private final Collection<Replica> replicas;
+  private final RetentionPolicy policy;
+  private final RepeatedStep step;
+  private final Map<Integer, WriterClock> writerClocks = new HashMap<>();
+  private final Map<String, Environment> limitedEnvironments = new ConcurrentSkipListMap<>();
+
+  /** Works on {@code replicas}, which is a live view. */
+  RetentionEnforcer(
+      ReplicaContext context, Collection<Replica> replicas, TableCache<Environment> environments) {
+    this.context = context;
+    this.loop = context.loop();
+    this.replicas = replicas;
+    this.policy = new RetentionPolicy(context.settings());
+    this.step = new RepeatedStep(loop, "apply the retention limits", this::startRound);
+    environments.addListener(key ->
+        limitedEnvironments.compute(
+            key,
+            (_, _) ->
+                environments
+                    .getValue(key)
+                    .filter(
+                        environment -> !environment.resolveLimits().equals(EnvironmentLimits.NONE))
+                    .orElse(null)));
+  }
+
+  void startDueWork() {
+    if (context.settings().hasLimit() || !limitedEnvironments.isEmpty()) {
+      step.runIfDue(INTERVAL_MS);
+    }
+  }
+
+  private CompletableFuture<?> startRound() {
+    Map<ShardFiles, Long> timesMs = new LinkedHashMap<>();
+    replicas.stream()
+        .filter(Replica::isPlaced)
+        .map(Replica::files)
+        .forEach(shard ->
+            shard
+                .findManifest()
+                .ifPresent(manifest -> timesMs.put(shard, estimateTimeMs(manifest))));
+    Map<Integer, HistoryStarts> planned = new TreeMap<>();
+    return DiskTask.submitTask(
+            context.runtime().diskExecutor(), () -> planned.putAll(applyPolicy(timesMs)))
+        .thenCompose(_ ->
+            Futures.collectAll(
+                planned.entrySet().stream()
+                    .filter(entry -> isUnrecorded(entry.getKey(), entry.getValue()))
+                    .map(
+                        entry -> context.decisions().recordStarts(entry.getKey(), entry.getValue()))
+                    .toList()));
+  }
+
+  private boolean isUnrecorded(int partition, HistoryStarts starts) {
+    HistoryStarts recorded = context.decisions().getStarts(partition);
+    return !recorded.mergeWith(starts).equals(recorded);
+  }
+
+  /**
+   * Returns the decisions to record. At feature level 1 it drops files at once instead. Runs on a
+   * disk thread.
+   */
+  private Map<Integer, HistoryStarts> applyPolicy(Map<ShardFiles, Long> timesMs)
+      throws IOException {
+    Map<Integer, RetentionPolicy.Shard> shards = new TreeMap<>();
+    try {
+      timesMs.forEach((shard, timeMs) ->
+          shards.put(
+              shard.partition(),
+              new RetentionPolicy.Shard(shard.acquireFiles(), shard::getFilter, timeMs)));
+      if (timesMs.keySet().stream().allMatch(ShardFiles::recordsHistory)) {
+        return policy.planStarts(shards, limitedEnvironments.values());
+      }
+      Map<Integer, Long> ends = policy.planFileDrops(shards);
+      for (ShardFiles shard : timesMs.keySet()) {
+        Long endSequence = ends.get(shard.partition());
+        if (endSequence != null && shard.findCompleteManifest().isPresent()) {
+          new ShardWriter(shard).dropFilesBelow(endSequence);
+        }
+      }
+      return Map.of();
+    } catch (CorruptDataException e) {
+      if (timesMs.keySet().stream().allMatch(shard -> shard.findUnverifiedFile().isEmpty())) {
+        timesMs.keySet().forEach(ShardFiles::requestVerification);
+      }
+      throw e;
+    } finally {
+      shards.values().forEach(shard -> shard.files().close());
+    }
+  }
+
+  /**
+   * Takes the earlier of this node's time and the writer's, so that one wrong clock deletes
+   * nothing.
+   */
+  private long estimateTimeMs(Manifest manifest) {
+    WriterClock clock = writerClocks.get(manifest.partition());
+    if (clock == null || clock.appendTimeMs() != manifest.lastAppendTimeMs()) {
+      clock = new WriterClock(manifest.lastAppendTimeMs(), loop.monotonicMs());
+      writerClocks.put(manifest.partition(), clock);
+    }
+    return Math.min(
+        loop.wallClockMs(), clock.appendTimeMs() + loop.monotonicMs() - clock.seenAtMs());
+  }
+}

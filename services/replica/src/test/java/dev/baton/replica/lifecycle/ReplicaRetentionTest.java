@@ -1,0 +1,156 @@
+package dev.baton.replica.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.metadata.registry.Deletion;
+import dev.baton.metadata.registry.EnvironmentLimits;
+import dev.baton.node.StorageMethods;
+import dev.baton.replica.ReplicaSettings;
+import dev.baton.replica.TestCluster;
+import dev.baton.replica.TestEvents;
+import dev.baton.replica.file.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Limits and deletions: what is dropped, and that both replicas agree on it. */
+class ReplicaRetentionTest extends ReplicaScenario {
+  private static final int NEIGHBOR = 8;
+  private static final int MAX_BYTES = 200_000;
+
+  @Test
+  void evictsOnlyFromTheLargestEnvironmentOnBothReplicas() {
+    placeReplicas("a", "b");
+    SimulatedQueryNode limited = startNode("a", new ReplicaSettings(0, MAX_BYTES));
+    SimulatedQueryNode peer = startNode("b", new ReplicaSettings(0, 10 * MAX_BYTES));
+    TestEvents.appendEvents(log, 0, NEIGHBOR, 100);
+    appendBatches(200, 1_000, 500);
+    simulation.advanceTime(60_000);
+
+    long start = readHistory(limited, ENVIRONMENT).firstSequence();
+    assertThat(start).isGreaterThan(100);
+    for (SimulatedQueryNode node : List.of(limited, peer)) {
+      assertThat(readEvents(node, 0, NEIGHBOR)).hasSize(100);
+      assertThat(readHistory(node, NEIGHBOR).firstSequence()).isZero();
+      assertThat(readEvents(node))
+          .isEqualTo(listLoggedEventsExcept(0, start))
+          .isEqualTo(node.readStoredEvents(ENVIRONMENT));
+      assertThat(node.getGauge("baton.store.disk.bytes"))
+          .isBetween(0.6 * MAX_BYTES, 1.0 * MAX_BYTES);
+    }
+  }
+
+  @Test
+  void evictsFromTheLargestReplicaBeforeTheUpgradeIsFinalized() {
+    cluster = new TestCluster("first", 2);
+    cluster.setFeatureLevel(1);
+    cluster.placeReplicas(1, List.of("a"));
+    SimulatedQueryNode node = startPlacedNode(new ReplicaSettings(0, MAX_BYTES));
+    TestEvents.appendEvents(log, 1, NEIGHBOR, 100);
+    appendBatches(200, 1_000, 500);
+    appendAndTrim();
+    assertThat(readEvents(node, 1, NEIGHBOR)).hasSize(100);
+    assertThat(node.getGauge("baton.store.disk.bytes")).isLessThan(MAX_BYTES);
+
+    placeReplicas("a", "b");
+    SimulatedQueryNode peer = startNode("b", new ReplicaSettings(0, MAX_BYTES));
+    simulation.advanceTime(5_000);
+    assertThat(readEvents(peer)).isNotEmpty().isEqualTo(readEvents(node));
+  }
+
+  @Test
+  void dropsNoHistoryToReplaceANodeThatIsBrieflyDown() {
+    cluster = new TestCluster("first", 2);
+    ReplicaSettings settings = new ReplicaSettings(0, MAX_BYTES);
+    cluster.placeReplicas(1, List.of("b", "c"));
+    SimulatedQueryNode node = startPlacedNode(settings);
+    startNode("b", settings);
+    SimulatedQueryNode absent = startNode("c", settings);
+    while (node.getGauge("baton.store.disk.bytes") < 0.7 * MAX_BYTES) {
+      TestEvents.appendEvents(log, 1, NEIGHBOR, 1_000);
+      appendBatches(1, 1_000, 500);
+    }
+    absent.stopProcess();
+    cluster.placeReplicas(1, List.of("c", "b", "a"));
+    simulation.advanceTime(CopyAdmission.MAX_DELAY_MS - 10_000);
+    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
+    assertThat(node.listConditions())
+        .singleElement()
+        .asString()
+        .contains("MISSING_COPY", "replica_max_bytes");
+
+    simulation.advanceTime(90_000);
+    assertThat(readEvents(node, 1, NEIGHBOR)).isNotEmpty();
+    assertThat(node.getGauge("baton.store.disk.bytes")).isLessThan(MAX_BYTES);
+  }
+
+  @Test
+  void appliesANewRetentionInsideMergedFiles() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    for (int second = 0; second < 1_000; second++) {
+      TestEvents.appendEvents(log, 0, NEIGHBOR, 1);
+      appendBatches(1, 1, 1_000);
+    }
+    cluster.limitEnvironment(ENVIRONMENT, new EnvironmentLimits(400L, null));
+    simulation.advanceTime(30_000);
+    assertThat(readEvents(nodes.getFirst()))
+        .hasSizeBetween(370, 440)
+        .isEqualTo(readEvents(nodes.getLast()));
+
+    simulation.advanceTime(500_000);
+    for (SimulatedQueryNode node : nodes) {
+      assertThat(node.readStoredEvents(ENVIRONMENT)).isEmpty();
+      assertThat(readEvents(node, 0, NEIGHBOR)).hasSize(1_000);
+    }
+  }
+
+  @Test
+  void keepsAnEnvironmentWithinItsStoredBytes() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    cluster.limitEnvironment(ENVIRONMENT, new EnvironmentLimits(null, 50_000L));
+    TestEvents.appendEvents(log, 0, NEIGHBOR, 30_000);
+    appendBatches(40, 1_000, 500);
+    simulation.advanceTime(60_000);
+    Map<Integer, Long> storedBytes =
+        node.callNode(StorageMethods.MEASURE_BYTES, "test").partitions().get(0);
+    assertThat(storedBytes.get(ENVIRONMENT)).isBetween(25_000L, 50_000L);
+    assertThat(storedBytes.get(NEIGHBOR)).isGreaterThan(50_000);
+    assertThat(readEvents(node))
+        .isEqualTo(listLoggedEventsExcept(0, readHistory(node, ENVIRONMENT).firstSequence()));
+  }
+
+  @Test
+  void erasesADeletedEnvironmentAlsoFromAnOldDisk() {
+    SimulatedQueryNode node = startPlacedPair(UNLIMITED).getFirst();
+    TestEvents.appendEvents(log, 0, NEIGHBOR, 3);
+    appendAndTrim();
+    SimulatedDisk oldDisk = node.disk.copyDisk();
+    Deletion deletion = cluster.deleteEvents(ENVIRONMENT, null, Long.MAX_VALUE);
+    assertThat(readEvents(node)).isEmpty();
+    assertThat(node.reportsErased(deletion)).isFalse();
+    appendAndTrim();
+    assertThat(node.reportsErased(deletion)).isTrue();
+
+    restartNode(node, () -> node.disk = oldDisk);
+    assertThat(node.readStoredEvents(ENVIRONMENT)).isEmpty();
+    assertThat(node.readStoredEvents(NEIGHBOR)).hasSize(3);
+  }
+
+  @Test
+  void erasesADatasetUpToItsEnd() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendAndTrim();
+    appendBatches(2, 5, 200);
+    Deletion deletion = cluster.deleteEvents(ENVIRONMENT, "odd", 10);
+    List<TestEvents.Event> expected =
+        listLoggedEvents().stream()
+            .filter(event -> event.sequence() % 2 == 0 || event.sequence() >= 10)
+            .toList();
+    assertThat(readEvents(node)).isEqualTo(expected);
+    assertThat(node.reportsErased(deletion)).isFalse();
+
+    simulation.advanceTime(30_000);
+    assertThat(node.reportsErased(deletion)).isTrue();
+    assertThat(node.readStoredEvents(ENVIRONMENT)).isEqualTo(expected);
+  }
+}
