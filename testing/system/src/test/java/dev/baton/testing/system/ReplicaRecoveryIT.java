@@ -158,8 +158,16 @@ class ReplicaRecoveryIT {
         "flushes fail",
         TIMEOUT,
         () -> readMetric(NODE, "baton_store_disk_failures_total") > PARTITION_COUNT);
-    assertThat(cluster.local().waitUntilReady(NODE, Duration.ofSeconds(1)).toString())
-        .contains("cannot flush");
+    Conditions.waitUntil(
+        "the status names the cause",
+        TIMEOUT,
+        () ->
+            cluster
+                .admin()
+                .get("/admin/status")
+                .required("problems")
+                .toString()
+                .contains("cannot flush"));
     load.waitForAnswers();
     limitFileSize(NODE, "unlimited");
     nodes.waitUntilReady(List.of(NODE));
