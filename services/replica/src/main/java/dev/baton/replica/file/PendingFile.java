@@ -2,6 +2,7 @@ package dev.baton.replica.file;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -15,13 +16,21 @@ public final class PendingFile implements Closeable {
   private final String clusterId;
   private final int partition;
   private final long id;
+  private final Consumer<String> onLeftover;
   private final ShardDirectory.OutputFile output;
   private final CRC32C checksum = new CRC32C();
   private long sizeBytes;
   private boolean isFinished;
 
-  PendingFile(ShardDirectory directory, String clusterId, int partition, long id)
+  /** {@code onLeftover} gets each name that may remain because its deletion failed. */
+  PendingFile(
+      ShardDirectory directory,
+      String clusterId,
+      int partition,
+      long id,
+      Consumer<String> onLeftover)
       throws IOException {
+    this.onLeftover = onLeftover;
     this.clusterId = clusterId;
     this.partition = partition;
     this.directory = directory;
@@ -63,6 +72,10 @@ public final class PendingFile implements Closeable {
         directory.deleteFile(id + TEMPORARY_SUFFIX);
         directory.deleteFile(FileInfo.formatName(id));
       }
+    } catch (IOException e) {
+      onLeftover.accept(id + TEMPORARY_SUFFIX);
+      onLeftover.accept(FileInfo.formatName(id));
+      throw e;
     }
   }
 }

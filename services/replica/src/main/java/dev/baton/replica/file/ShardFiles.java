@@ -39,10 +39,10 @@ public final class ShardFiles {
   private final Set<FileInfo> unverifiedFiles = ConcurrentHashMap.newKeySet();
 
   /**
-   * Intact files that a stored manifest may list; each is deleted after a commit that replaces or
-   * drops it.
+   * Intact files that a stored manifest may list, and unfinished ones. Each is deleted after a
+   * commit that does not list it.
    */
-  private final Set<String> listedNames = new TreeSet<>();
+  private final Set<String> ownedNames = new TreeSet<>();
 
   private volatile boolean isLoaded;
   private volatile @Nullable String damage;
@@ -112,7 +112,7 @@ public final class ShardFiles {
     FileSet files = current;
     return isLoaded
         && unlistedFiles.isEmpty()
-        && listedNames.size() == (files == null ? 0 : files.manifest().files().size())
+        && ownedNames.size() == (files == null ? 0 : files.manifest().files().size())
         && (files == null || files.isKnownToPass(environmentId, kept));
   }
 
@@ -163,7 +163,8 @@ public final class ShardFiles {
           "the disk is full: %s has %d usable bytes and needs %d"
               .formatted(directory, usableBytes, expectedBytes + RESERVED_BYTES));
     }
-    return new PendingFile(directory, storage.clusterId(), partition, lastFileId.incrementAndGet());
+    return new PendingFile(
+        directory, storage.clusterId(), partition, lastFileId.incrementAndGet(), this::addLeftover);
   }
 
   /** Has every present file returned once by {@link #findUnverifiedFile}. */
@@ -212,7 +213,7 @@ public final class ShardFiles {
             file, new CorruptDataException(directory + "/" + file.name() + " is missing"));
       }
     }
-    if (!names.contains(ManifestFile.NAME) || listedNames.size() > getManifest().files().size()) {
+    if (!names.contains(ManifestFile.NAME) || ownedNames.size() > getManifest().files().size()) {
       commitManifest(getManifest());
     }
   }
@@ -242,7 +243,7 @@ public final class ShardFiles {
    */
   synchronized void commitChange(List<FileInfo> added, UnaryOperator<Manifest> change)
       throws IOException {
-    added.forEach(file -> listedNames.add(file.name()));
+    added.forEach(file -> ownedNames.add(file.name()));
     Manifest changed = change.apply(getManifest());
     if (!changed.equals(getManifest())) {
       commitManifest(changed);
@@ -296,12 +297,12 @@ public final class ShardFiles {
 
   private void deleteObsoleteFiles(ShardDirectory directory, List<FileInfo> listedFiles)
       throws IOException {
-    Set<String> obsoleteNames = new TreeSet<>(listedNames);
+    Set<String> obsoleteNames = new TreeSet<>(ownedNames);
     listedFiles.forEach(file -> obsoleteNames.remove(file.name()));
     unverifiedFiles.retainAll(Set.copyOf(listedFiles));
     for (String name : obsoleteNames) {
       directory.deleteFile(name);
-      listedNames.remove(name);
+      ownedNames.remove(name);
     }
   }
 
@@ -315,9 +316,13 @@ public final class ShardFiles {
 
   private Manifest unlistDamagedFile(Manifest manifest, FileInfo file, CorruptDataException cause) {
     recordDamage(cause);
-    listedNames.remove(file.name());
+    ownedNames.remove(file.name());
     unlistedFiles.addFile(file);
     return manifest.withoutDamagedFile(file);
+  }
+
+  private synchronized void addLeftover(String name) {
+    ownedNames.add(name);
   }
 
   private void recordDamage(CorruptDataException cause) {
@@ -337,7 +342,7 @@ public final class ShardFiles {
     FileSet previous = current;
     current = next;
     for (FileInfo file : findManifest().map(Manifest::files).orElse(List.of())) {
-      listedNames.add(file.name());
+      ownedNames.add(file.name());
       unlistedFiles.removeFile(file);
     }
     if (previous != null) {
