@@ -110,9 +110,15 @@ final class DataFile implements AutoCloseable {
     List<EncodedBlock> blocks = listBlocks(BlockFilter.ofEnvironment(environmentId));
     boolean passes = filter.filterBlocks(blocks).equals(blocks);
     if (passes) {
-      passedFilters.put(environmentId, filter);
+      recordPassedFilter(environmentId, kept);
     }
     return passes;
+  }
+
+  void recordPassedFilter(int environmentId, EventFilter kept) {
+    if (!isKnownToPass(environmentId, kept)) {
+      passedFilters.put(environmentId, simplifyFilter(kept));
+    }
   }
 
   private EventFilter simplifyFilter(EventFilter kept) {

@@ -6,7 +6,9 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +128,7 @@ public record ShardWriter(ShardFiles shard) {
   private void rewriteFiles(
       List<FileInfo> inputs, FileMerger merger, FileInfo.Content content, long expectedBytes)
       throws IOException {
+    Map<Integer, EventFilter> appliedFilters = new HashMap<>();
     FileInfo written;
     try (FileSet files = shard.acquireFiles();
         PendingFile output = shard.createFile(expectedBytes)) {
@@ -136,7 +139,10 @@ public record ShardWriter(ShardFiles shard) {
       }
       written =
           merger.mergeFiles(
-              inputs.stream().map(files::getFile).toList(), shard::getFilter, output, content);
+              inputs.stream().map(files::getFile).toList(),
+              id -> appliedFilters.computeIfAbsent(id, shard::getFilter),
+              output,
+              content);
     }
     shard.commitChange(
         List.of(written),
@@ -146,5 +152,10 @@ public record ShardWriter(ShardFiles shard) {
           }
           return manifest.replaceFiles(inputs, List.of(written));
         });
+    try (FileSet files = shard.acquireFiles()) {
+      if (files.manifest().files().contains(written)) {
+        appliedFilters.forEach(files.getFile(written)::recordPassedFilter);
+      }
+    }
   }
 }

@@ -67,7 +67,7 @@ final class UnlistedFiles {
    * first.
    */
   List<FileInfo> inspectFiles(ShardLoader loader) throws IOException {
-    for (long id : states.keySet()) {
+    for (long id : List.copyOf(states.keySet())) {
       try {
         if (states.get(id) instanceof Unread) {
           addFile(loader.describeFile(id));
@@ -96,7 +96,7 @@ final class UnlistedFiles {
   List<String> deleteRedundant(ShardDirectory directory, SequenceSet gaps, long endSequence)
       throws IOException {
     SequenceSet copied = SequenceSet.of(0, endSequence).subtract(gaps);
-    for (Map.Entry<Long, State> file : states.entrySet()) {
+    for (Map.Entry<Long, State> file : List.copyOf(states.entrySet())) {
       boolean isRedundant =
           switch (file.getValue()) {
             case Unread _ -> gaps.isEmpty();
