@@ -5,6 +5,7 @@ import dev.baton.block.StringDictionary;
 import dev.baton.scan.DatasetFilter;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
+import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowSelection;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ public final class MeasurementPlan {
   private static final int TYPICAL_ROW_BYTES = 1_024;
   private static final long ROWS_PER_SCAN_OVERHEAD = 256;
 
+  /** Fewer stay separate, so that rules can share them. */
+  private static final int MIN_MERGED_EXCLUSION_COUNT = 8;
+
   private record Step(
       int index,
       long number,
@@ -39,6 +45,7 @@ public final class MeasurementPlan {
   private final Map<String, List<Step>> stepsByDataset = new HashMap<>();
   private final Map<String, Long> rowCostsByDataset = new HashMap<>();
   private final List<LazyRowFilter> conditions;
+  private final Set<Long> numbers;
   private final long maxRowCost;
 
   /** Compiles {@code measurements}, each under the rule-set version that introduced it. */
@@ -68,6 +75,7 @@ public final class MeasurementPlan {
           Long::sum);
     });
     conditions = conditionIndexes.keySet().stream().map(LazyRowFilter::new).toList();
+    numbers = Set.copyOf(measurements.keySet());
     maxRowCost = rowCostsByDataset.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -97,6 +105,10 @@ public final class MeasurementPlan {
             > maxCost;
   }
 
+  public boolean hasMeasurement(long number) {
+    return numbers.contains(number);
+  }
+
   public long getMeasurementNumber(int index) {
     return steps.get(index).number();
   }
@@ -106,8 +118,8 @@ public final class MeasurementPlan {
   }
 
   /**
-   * Adds the events of {@code block} to the tallies of the measurements that {@code ruleSetVersion}
-   * has.
+   * Adds the events of {@code block} to the tallies of the measurements whose numbers {@code
+   * isApplied} accepts when their turn comes.
    *
    * @param rows scratch space
    * @param tallies by index of measurement; null until one matches an event
@@ -115,14 +127,14 @@ public final class MeasurementPlan {
    */
   public void measureBlock(
       Block block,
-      long ruleSetVersion,
+      LongPredicate isApplied,
       RowSelection rows,
       PartialAggregate[] tallies,
       LongConsumer onGrowth) {
     BlockScan scan = new BlockScan(block, rows, conditions);
     for (String dataset : listDatasetKeys(block)) {
       for (Step step : stepsByDataset.getOrDefault(dataset, List.of())) {
-        if (step.number() <= ruleSetVersion && scan.selectRows(step.conditionIndexes())) {
+        if (isApplied.test(step.number()) && scan.selectRows(step.conditionIndexes())) {
           onGrowth.accept(addSelectedRows(scan, step, tallies));
         }
       }
@@ -163,7 +175,7 @@ public final class MeasurementPlan {
     Stream<List<Filter>> alternatives =
         selection.combination() == FilterCombination.OR
             ? Stream.of(selection.filters())
-            : selection.filters().stream().map(List::of);
+            : mergeExclusions(selection.filters()).stream().map(List::of);
     return Stream.concat(
             Stream.of(
                 new Measurement.Selection(selection.dataset(), List.of(), FilterCombination.AND)),
@@ -171,5 +183,24 @@ public final class MeasurementPlan {
                 filters -> new Measurement.Selection(ALL, filters, FilterCombination.OR)))
         .mapToInt(condition -> indexes.computeIfAbsent(condition, _ -> indexes.size()))
         .toArray();
+  }
+
+  /** Replaces a long series of {@code !=} filters on one field by one {@code not-in}. */
+  private static List<Filter> mergeExclusions(List<Filter> conjunction) {
+    List<Filter> merged = new ArrayList<>(conjunction);
+    conjunction.stream()
+        .filter(filter -> filter.op() == FilterOperator.NOT_EQUAL && !filter.isExtended())
+        .collect(Collectors.groupingBy(Filter::column, Collectors.toSet()))
+        .forEach((column, exclusions) -> {
+          if (exclusions.size() >= MIN_MERGED_EXCLUSION_COUNT) {
+            merged.removeAll(exclusions);
+            merged.add(
+                new Filter(
+                    column,
+                    FilterOperator.NOT_IN,
+                    exclusions.stream().map(Filter::value).toList()));
+          }
+        });
+    return merged;
   }
 }

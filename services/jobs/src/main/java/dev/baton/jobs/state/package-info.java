@@ -15,5 +15,10 @@
  * window = (start_second tally)*
  * tally  = event_count good_count event_weight good_weight aggregate_length aggregate_bytes
  * </pre>
+ *
+ * <p>A window may have several tallies for one second. {@code aggregate_bytes} is the state of a
+ * {@code dev.baton.scan.Aggregate}, or, with breakdowns or several calculations, of a {@code
+ * dev.baton.jobs.rule.GroupedAggregation}. Version 1, which is written below feature level 2, has
+ * only the first five kinds of record, and no nullable field other than an alert's incident.
  */
 package dev.baton.jobs.state;

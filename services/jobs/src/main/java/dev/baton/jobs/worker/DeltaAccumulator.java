@@ -74,7 +74,12 @@ public final class DeltaAccumulator {
     Tallies tallies =
         talliesByPlan.computeIfAbsent(
             plan, _ -> new Tallies(environmentId, new PartialAggregate[plan.measurementCount()]));
-    plan.measureBlock(block, ruleSetVersion, rows, tallies.byMeasurement(), this::addDecodedBytes);
+    plan.measureBlock(
+        block,
+        number -> number <= ruleSetVersion && isRetained(environmentId, plan, number),
+        rows,
+        tallies.byMeasurement(),
+        this::addDecodedBytes);
   }
 
   int getEncodedBytes() {
@@ -120,6 +125,12 @@ public final class DeltaAccumulator {
   void encodeTallies() {
     flushTallies();
     talliesByPlan.clear();
+  }
+
+  /** One batch can take minutes, and deleting its rules must end that. */
+  private boolean isRetained(int environmentId, MeasurementPlan plan, long measurementNumber) {
+    MeasurementPlan current = plansByEnvironmentId.get(environmentId);
+    return plan.equals(current) || (current != null && current.hasMeasurement(measurementNumber));
   }
 
   private void addDecodedBytes(long byteCount) {

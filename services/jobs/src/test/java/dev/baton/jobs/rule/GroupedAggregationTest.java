@@ -65,7 +65,7 @@ class GroupedAggregationTest {
             new MeasurementPlan(new TreeMap<>(Map.of(1L, MEASUREMENT)))
                 .measureBlock(
                     Block.open(TestEvents.createBatch(random, 1, requests).payload()),
-                    1,
+                    _ -> true,
                     new RowSelection(),
                     tallies,
                     _ -> {});

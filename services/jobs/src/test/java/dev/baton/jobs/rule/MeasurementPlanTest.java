@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.block.Block;
 import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.TestEvents.Request;
+import dev.baton.log.Batch;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
@@ -17,9 +18,12 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MeasurementPlanTest {
   private static final List<String> DATASETS = List.of("api", "API", "web", "__all__");
@@ -49,7 +53,7 @@ class MeasurementPlanTest {
           new MeasurementPlan(measurements)
               .measureBlock(
                   Block.open(TestEvents.createBatch(random, 1, requests).payload()),
-                  25,
+                  number -> number <= 25,
                   new RowSelection(),
                   tallies,
                   _ -> {});
@@ -61,6 +65,38 @@ class MeasurementPlanTest {
                   measurement,
                   number <= 25 ? requests : List.of()));
         });
+  }
+
+  /** The matches of all 40,000 conditions would take 2.5 GB. */
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "absent-%d"})
+  void appliesManyExclusionsToLargeBlock(String columnFormat) {
+    SortedMap<Long, Measurement> measurements = new TreeMap<>();
+    for (int first = 0; first < 40_000; first += 100) {
+      List<Filter> filters =
+          IntStream.range(first, first + 100)
+              .mapToObj(value ->
+                  new Filter(columnFormat.formatted(value), FilterOperator.NOT_EQUAL, value))
+              .toList();
+      measurements.put(
+          (long) first,
+          new Measurement(
+              new Measurement.Selection("api", filters, FilterCombination.AND),
+              null,
+              List.of(),
+              List.of()));
+    }
+    Batch batch =
+        TestEvents.createBatch(
+            new SplittableRandom(1),
+            1,
+            IntStream.range(0, 500_000).mapToObj(Request::ofStatus).toList());
+    PartialAggregate[] tallies = new PartialAggregate[400];
+    new MeasurementPlan(measurements)
+        .measureBlock(Block.open(batch.payload()), _ -> true, new RowSelection(), tallies, _ -> {});
+    assertThat(tallies)
+        .extracting(PartialAggregate::eventCount)
+        .containsOnly(columnFormat.equals("status") ? 499_900L : 500_000L);
   }
 
   private static void checkTally(

@@ -178,7 +178,7 @@ class StateLimitsTest {
                 .toList());
     PartialAggregate[] tallies = new PartialAggregate[1];
     new MeasurementPlan(new TreeMap<>(Map.of(1L, MEDIAN)))
-        .measureBlock(Block.open(batch.payload()), 1, new RowSelection(), tallies, _ -> {});
+        .measureBlock(Block.open(batch.payload()), _ -> true, new RowSelection(), tallies, _ -> {});
     return tallies[0];
   }
 
