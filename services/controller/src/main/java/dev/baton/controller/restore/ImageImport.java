@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
+import dev.baton.controller.zookeeper.HistoryPrefix;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.metadata.Table;
@@ -65,14 +66,11 @@ public record ImageImport(MetadataServer server) {
 
   private LineageHistory continueHistory(MetadataImage image, boolean discardsLog) {
     LineageHistory source = readHistory(image);
-    long sourceTimeMs = source.resolveRestoreTimeMs();
+    HistoryPrefix prefix = source.toPrefix(image.zxid());
     return new LineageHistory(
         source.originId(),
         new LineageHistory.Restore(
-            Math.max(System.currentTimeMillis(), sourceTimeMs + 1),
-            sourceTimeMs,
-            image.zxid(),
-            discardsLog),
+            Math.max(System.currentTimeMillis(), prefix.restoreTimeMs() + 1), prefix, discardsLog),
         LineageHistory.decodePage(readPages(List.of(LineageHistory.PATH)).getFirst()).epochs());
   }
 

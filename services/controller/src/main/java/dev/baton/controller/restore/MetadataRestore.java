@@ -4,6 +4,7 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.controller.environment.EnvironmentCounter;
+import dev.baton.controller.zookeeper.HistoryPrefix;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.engine.DiskCounter;
 import dev.baton.metadata.client.MetadataCopy;
@@ -12,8 +13,6 @@ import dev.baton.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +30,6 @@ public final class MetadataRestore {
 
   /** How long the restore waits for query nodes that do not answer. */
   private static final long COPY_TIMEOUT_MS = 60_000;
-
-  private static final Comparator<MetadataImage> BY_AGE =
-      Comparator.comparingLong(
-              (MetadataImage image) -> ImageImport.readHistory(image).resolveRestoreTimeMs())
-          .thenComparingLong(MetadataImage::zxid);
 
   private final NodeContext node;
   private final RestoreRequest request;
@@ -113,7 +107,13 @@ public final class MetadataRestore {
               : "the backup and the query nodes' copies belong to different clusters: "
                   + clusterIds);
     }
-    return Collections.max(candidates, BY_AGE);
+    return candidates.stream()
+        .reduce((best, next) -> readPrefix(next).isAheadOf(readPrefix(best)) ? next : best)
+        .orElseThrow();
+  }
+
+  private static HistoryPrefix readPrefix(MetadataImage image) {
+    return ImageImport.readHistory(image).toPrefix(image.zxid());
   }
 
   private boolean tryFetchCopy(Endpoint holder) {

@@ -100,6 +100,8 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
                 missingZxids.remove(header.getZxid());
                 listener.onTxnLoaded(header, transaction, digest);
               });
+      // A processor that is still stopping may have applied the last one.
+      missingZxids.remove(lastZxid);
       if (!missingZxids.isEmpty()) {
         throw new IOException(
             "the logs in %s have lost transaction 0x%x; a restart repairs them"

@@ -10,6 +10,7 @@ import dev.baton.metadata.protocol.StoredPage;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +30,11 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
   public record Epoch(long number, long id, long previousZxid) {}
 
   /**
-   * An import of the image at {@code sourceZxid}, of the lineage with {@code sourceRestoreTimeMs}.
+   * An import of an image.
    *
    * @param discardedLog the operator accepted the loss of everything after the image
    */
-  public record Restore(
-      long timeMs, long sourceRestoreTimeMs, long sourceZxid, boolean discardedLog) {
-    boolean includesEssentials(SeenMetadata seen) {
-      long seenRestoreTimeMs = seen.lineage().restoreTimeMs();
-      return discardedLog
-          || seenRestoreTimeMs < sourceRestoreTimeMs
-          || (seenRestoreTimeMs == sourceRestoreTimeMs && seen.essentialZxid() <= sourceZxid);
-    }
-  }
+  public record Restore(long timeMs, HistoryPrefix source, boolean discardedLog) {}
 
   /** Why a process must not use this metadata. */
   enum Mismatch {
@@ -78,8 +71,13 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
     return FORMAT.wrapPayload(Json.toBytes(this));
   }
 
-  public long resolveRestoreTimeMs() {
+  private long resolveRestoreTimeMs() {
     return restore == null ? 0 : restore.timeMs();
+  }
+
+  /** Returns this history up to the transaction {@code zxid} of its last epoch. */
+  public HistoryPrefix toPrefix(long zxid) {
+    return new HistoryPrefix(resolveRestoreTimeMs(), epochs, zxid);
   }
 
   Lineage toLineage() {
@@ -107,7 +105,7 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
       return Optional.of(Mismatch.OTHER_CLUSTER);
     }
     if (restore != null && lineage.restoreTimeMs() < restore.timeMs()) {
-      if (!restore.includesEssentials(seen)) {
+      if (!restore.discardedLog() && !restore.source().includesEssentials(seen)) {
         return Optional.of(Mismatch.INCOMPLETE_RESTORE);
       }
       return hasCaches ? Optional.of(Mismatch.STALE_CACHES) : Optional.empty();
@@ -118,13 +116,9 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
   }
 
   private boolean includesTransactions(SeenMetadata seen) {
-    long endZxid = Long.MAX_VALUE;
-    for (Epoch epoch : epochs.reversed()) {
-      if (epoch.id() == seen.lineage().epochId()) {
-        return seen.zxid() <= endZxid;
-      }
-      endZxid = epoch.previousZxid();
-    }
-    return epochs.size() == MAX_EPOCH_COUNT && seen.lineage().epoch() < epochs.getFirst().number();
+    OptionalLong endZxid = toPrefix(Long.MAX_VALUE).findEndZxid(seen.lineage().epochId());
+    return endZxid.isPresent()
+        ? seen.zxid() <= endZxid.getAsLong()
+        : epochs.size() == MAX_EPOCH_COUNT && seen.lineage().epoch() < epochs.getFirst().number();
   }
 }

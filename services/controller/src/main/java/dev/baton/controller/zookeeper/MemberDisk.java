@@ -43,6 +43,10 @@ record MemberDisk(Path directory, int selfIndex) {
             "acceptedEpoch %d is below currentEpoch %d in %s"
                 .formatted(acceptedEpoch, currentEpoch, getDataDirectory()));
       }
+      if (currentEpoch > 0 && files.snapshotZxid() == SyncRecord.NO_SNAPSHOT) {
+        throw new CorruptDataException(
+            getDataDirectory() + " has been used, but has no valid snapshot");
+      }
       SyncRecord synced =
           files.syncLogs().withAcceptedEpoch(acceptedEpoch).withCurrentEpoch(currentEpoch);
       DurableFiles.syncPath(getDataDirectory());

@@ -30,6 +30,7 @@ final class MemberStateFile implements Service {
 
   private static final Logger LOG = LoggerFactory.getLogger(MemberStateFile.class);
   private static final StoredFormat FORMAT = new StoredFormat("BMEM", 1);
+  private static final int MAX_WRITE_COUNT = 2;
   private static final int SECTOR_BYTES = 512;
   private static final long CHANGE_TIME_TOLERANCE_MS = 250;
 
@@ -67,12 +68,7 @@ final class MemberStateFile implements Service {
       Stored stored =
           Json.parseStored(
               FORMAT.unwrapPayload(Files.readAllBytes(file), source), Stored.class, source);
-      long changeTimeMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
-      return Optional.of(
-          new Loaded(
-              stored.state(),
-              stored.inode() == readInode(file)
-                  && Math.abs(changeTimeMs - stored.writeTimeMs()) <= CHANGE_TIME_TOLERANCE_MS));
+      return Optional.of(new Loaded(stored.state(), isOriginal(file, stored)));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException | CorruptDataException e) {
@@ -110,9 +106,25 @@ final class MemberStateFile implements Service {
     isClosed = true;
   }
 
-  /** Uses no channel, which one of ZooKeeper's interrupts would close. */
+  /** Writes again if a pause came between the clock and the write. */
   private static void writeState(Path file, MemberState state) throws IOException {
-    Stored stored = new Stored(state, readInode(file), System.currentTimeMillis());
+    for (int attempt = 0; attempt < MAX_WRITE_COUNT; attempt++) {
+      Stored stored = new Stored(state, readInode(file), System.currentTimeMillis());
+      writeContent(file, stored);
+      if (isOriginal(file, stored)) {
+        return;
+      }
+    }
+  }
+
+  private static boolean isOriginal(Path file, Stored stored) throws IOException {
+    long changeTimeMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+    return stored.inode() == readInode(file)
+        && Math.abs(changeTimeMs - stored.writeTimeMs()) <= CHANGE_TIME_TOLERANCE_MS;
+  }
+
+  /** Uses no channel, which one of ZooKeeper's interrupts would close. */
+  private static void writeContent(Path file, Stored stored) throws IOException {
     byte[] json = Json.toBytes(stored);
     // Padding keeps the size constant, and the usual write within one sector.
     int paddingBytes = Math.floorMod(-FORMAT.wrapPayload(json).length, SECTOR_BYTES);

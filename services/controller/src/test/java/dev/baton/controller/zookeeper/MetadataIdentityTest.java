@@ -105,6 +105,18 @@ class MetadataIdentityTest {
   }
 
   @Test
+  void imageFromOldDisksIsNeitherPreferredNorAccepted() {
+    LineageHistory original = LineageHistory.createOrigin().withEpoch(1, 0);
+    HistoryPrefix diverged = original.withEpoch(2, 19).toPrefix(99);
+    SeenMetadata seen = new SeenMetadata(original.toLineage(), 25, 20);
+
+    assertThat(original.toPrefix(20).isAheadOf(diverged)).isTrue();
+    assertThat(diverged.isAheadOf(original.toPrefix(19))).isTrue();
+    assertThat(original.toPrefix(20).includesEssentials(seen)).isTrue();
+    assertThat(diverged.includesEssentials(seen)).isFalse();
+  }
+
+  @Test
   void refusesEmptyDisksAndAcceptsRestoreAfterRestart(@TempDir Path directory) throws IOException {
     ImageDirectory files = new ImageDirectory(directory);
     long version = store.updateEntry(TABLE, "deleted", _ -> "value").join().version();
