@@ -34,6 +34,8 @@ public final class BatonCommand {
           AuditCommand.class,
           ConsumerCommand.class,
           NodeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           UpgradeCommand.class,
           VerifyCommand.class,
           LoadCommand.class,

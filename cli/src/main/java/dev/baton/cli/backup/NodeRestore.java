@@ -1,0 +1,137 @@
+package dev.baton.cli.backup;
+
+import dev.baton.cli.config.DirectoryLock;
+import dev.baton.cli.config.NodeFiles;
+import dev.baton.cli.config.Topology;
+import dev.baton.common.DurableFiles;
+import dev.baton.common.InvalidInputException;
+import dev.baton.controller.restore.RestoreRequest;
+import dev.baton.metadata.client.MetadataImage;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.replica.ReplicaBackup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares the data directories of stopped nodes. The controllers complete the restore when they
+ * start. Whatever is replaced moves to {@code before-restore-TIME} in the same data directory.
+ */
+public final class NodeRestore {
+  private static final String REPLACED_PREFIX = "before-restore-";
+
+  private final @Nullable BackupDirectory backup;
+  private final MetadataImage metadata;
+  private final boolean discardsLog;
+
+  public NodeRestore(@Nullable BackupDirectory backup, boolean discardsLog) throws IOException {
+    this.backup = backup;
+    this.discardsLog = discardsLog;
+    metadata = backup == null ? MetadataImage.EMPTY : backup.readMetadata();
+  }
+
+  /** Changes nothing unless all {@code nodes} are stopped. Gives {@code report} a line for each. */
+  public void prepareNodes(List<NodeFiles> nodes, Consumer<String> report) throws IOException {
+    List<DirectoryLock> locks = new ArrayList<>();
+    try {
+      for (NodeFiles node : nodes) {
+        requireMatchingTopology(node.configuration().topology());
+        locks.add(
+            DirectoryLock.acquire(
+                node.resolveDataDirectory(),
+                "stop node " + node.configuration().name() + " first: its data_dir"));
+      }
+      // A damaged replica in the backup then ends the command before any metadata is moved.
+      for (NodeFiles node :
+          nodes.stream()
+              .sorted(
+                  Comparator.comparing(
+                      files -> files.configuration().findSelf().role() != Role.QUERY))
+              .toList()) {
+        report.accept(node.configuration().name() + ": " + prepareNode(node));
+      }
+    } finally {
+      for (DirectoryLock lock : locks) {
+        lock.close();
+      }
+    }
+  }
+
+  private void requireMatchingTopology(Topology topology) {
+    int partitionCount =
+        metadata.findSettings().map(ClusterSettings::partitionCount).orElse(topology.partitions());
+    if (partitionCount != topology.partitions()) {
+      throw new InvalidInputException(
+          "the backup has %d partitions, but the topology has %d"
+              .formatted(partitionCount, topology.partitions()));
+    }
+  }
+
+  private String prepareNode(NodeFiles node) throws IOException {
+    Path dataDirectory = node.resolveDataDirectory();
+    return switch (node.configuration().findSelf().role()) {
+      case CONTROLLER -> {
+        String outcome = moveContentAside(dataDirectory);
+        new RestoreRequest(discardsLog).writeTo(dataDirectory, metadata);
+        yield "restores the metadata at its next start" + outcome;
+      }
+      case QUERY -> prepareReplicas(node);
+      case LOG ->
+          discardsLog ? "starts with an empty log" + moveContentAside(dataDirectory) : "unchanged";
+      case INGEST, JOB -> "unchanged";
+    };
+  }
+
+  private String prepareReplicas(NodeFiles node) throws IOException {
+    int placedCount = 0;
+    for (Placement placement : metadata.readTable(Tables.PLACEMENTS).values()) {
+      if (backup != null && placement.replicas().contains(node.configuration().name())) {
+        ReplicaBackup.restorePartition(
+            backup.getReplicasDirectory(), placement.partition(), node.resolveDataDirectory());
+        placedCount++;
+      }
+    }
+    if (discardsLog) {
+      for (int partition = 0;
+          partition < node.configuration().topology().partitions();
+          partition++) {
+        ReplicaBackup.permitGap(node.resolveDataDirectory(), partition);
+      }
+    }
+    return backup == null ? "keeps its replicas" : "has its " + placedCount + " replicas";
+  }
+
+  /** Returns the end of a sentence that says where the content is. */
+  private static String moveContentAside(Path dataDirectory) throws IOException {
+    List<Path> entries;
+    try (Stream<Path> listing = Files.list(dataDirectory)) {
+      entries = listing.filter(entry -> isNodeData(entry.getFileName().toString())).toList();
+    }
+    if (entries.isEmpty()) {
+      return "";
+    }
+    Path target =
+        Files.createDirectory(dataDirectory.resolve(REPLACED_PREFIX + System.currentTimeMillis()));
+    for (Path entry : entries) {
+      Files.move(entry, target.resolve(entry.getFileName()));
+    }
+    DurableFiles.syncPath(target);
+    DurableFiles.syncPath(dataDirectory);
+    return "; its previous files are in " + target;
+  }
+
+  private static boolean isNodeData(String name) {
+    return !name.startsWith(REPLACED_PREFIX)
+        && !name.equals(DirectoryLock.FILE_NAME)
+        && !name.equals("lost+found");
+  }
+}

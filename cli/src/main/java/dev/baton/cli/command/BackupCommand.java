@@ -1,0 +1,44 @@
+package dev.baton.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.cli.backup.BackupDirectory;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.node.ClusterConnection;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "backup",
+    description = "Copies the metadata and one replica of each partition from a running cluster.")
+final class BackupCommand implements Callable<Integer> {
+  @ArgGroup(multiplicity = "1")
+  private ConsumeCommand.@Nullable Source source;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new directory, or an earlier backup to bring up to date.")
+  private Path outputDirectory = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    try (ClusterConnection connection =
+        requireNonNull(source).loadNodeFiles().openConnection(new SimpleMeterRegistry())) {
+      ClusterSettings settings =
+          new BackupDirectory(outputDirectory)
+              .updateFrom(connection, warning -> System.err.println("Warning: " + warning));
+      System.out.printf(
+          "%s holds the metadata and the %d partitions of cluster %s.%n",
+          outputDirectory, settings.partitionCount(), settings.clusterId());
+    }
+    return 0;
+  }
+}
