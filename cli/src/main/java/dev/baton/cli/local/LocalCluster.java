@@ -85,12 +85,17 @@ public final class LocalCluster {
 
   /** Starts those of {@code names} that are not running, without waiting for them. */
   public void launchNodes(List<String> names) throws IOException {
+    launchNodes(names, Map.of());
+  }
+
+  /** Like {@link #launchNodes(List)}, with additional environment variables. */
+  public void launchNodes(List<String> names, Map<String, String> environment) throws IOException {
     Topology topology = readTopology();
     runExclusively(() -> {
       Map<String, Long> pids = readPids();
       for (NodeSpecification node : names.stream().map(topology::findNode).toList()) {
         if (findProcess(node.name()).isEmpty()) {
-          pids.put(node.name(), launchNode(node));
+          pids.put(node.name(), launchNode(node, environment));
           directory.writeClusterFile(topology, getDataRoot(), pids);
         }
       }
@@ -171,11 +176,15 @@ public final class LocalCluster {
     }
   }
 
-  private long launchNode(NodeSpecification node) throws IOException {
+  private long launchNode(NodeSpecification node, Map<String, String> environment)
+      throws IOException {
     Files.createDirectories(getLogFile(node.name()).getParent());
-    return NodeCommandLine.buildCommand(
+    ProcessBuilder command =
+        NodeCommandLine.buildCommand(
             LocalJvmOptions.selectForNode(node),
-            List.of("server", "--config", resolveConfigurationFile(node.name())))
+            List.of("server", "--config", resolveConfigurationFile(node.name())));
+    command.environment().putAll(environment);
+    return command
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node.name()).toFile()))
         .start()
