@@ -2,6 +2,7 @@ package dev.baton.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -87,10 +90,19 @@ public final class ClassArchive {
     }
   }
 
-  /** Returns whether a JVM with the nodes' class path and {@code options} exits with code 0. */
+  /** Returns whether a JVM with the nodes' jars and {@code options} exits with code 0. */
   private static boolean runJvm(String... options) throws IOException, InterruptedException {
-    return NodeCommandLine.buildJvmCommand(List.of(options))
-            .redirectErrorStream(true)
+    ProcessBuilder jvm = NodeCommandLine.buildJvmCommand(List.of(options));
+    // An archive that names a non-empty directory never matches, but a node may append one.
+    jvm.environment()
+        .computeIfPresent(
+            "CLASSPATH",
+            (_, classPath) ->
+                Pattern.compile(File.pathSeparator)
+                    .splitAsStream(classPath)
+                    .filter(entry -> !Files.isDirectory(Path.of(entry)))
+                    .collect(Collectors.joining(File.pathSeparator)));
+    return jvm.redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start()
             .waitFor()
