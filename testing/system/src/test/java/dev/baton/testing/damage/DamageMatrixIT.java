@@ -123,6 +123,9 @@ class DamageMatrixIT {
   /** Selects one file each of this round's share of the kinds that are not yet {@code covered}. */
   private static List<StoredFile> selectFiles(
       List<StoredFile> files, Set<String> covered, int remainingRoundCount, Random random) {
+    if (files.stream().map(StoredFile::getKind).allMatch(covered::contains)) {
+      covered.clear();
+    }
     Map<String, List<StoredFile>> filesByKind =
         files.stream()
             .filter(file -> !covered.contains(file.getKind()))
