@@ -16,6 +16,8 @@ tests:
       - { series: baton_control_leader, values: 0x60 }
       - { series: baton_control_nodes_down, values: 1x60 }
       - { series: baton_control_switch_blocked, values: 1x60 }
+      - { series: baton_control_log_cluster_evacuated_partitions, values: 4x60 }
+      - { series: baton_control_consumer_blocked_partitions, values: 4x60 }
       - { series: 'baton_node_conditions{kind="damage"}', values: 1x60 }
       - { series: 'baton_node_conditions{kind="repair"}', values: 1x60 }
       - { series: 'baton_node_conditions{kind="quarantine"}', values: 1x60 }
@@ -34,6 +36,8 @@ tests:
           - { labels: '{alertname="BatonPartitionsUnderReplicated"}', value: 1 }
           - { labels: '{alertname="BatonLogClusterDegraded"}', value: 1 }
           - { labels: '{alertname="BatonSwitchBlocked"}', value: 1 }
+          - { labels: '{alertname="BatonPartitionsEvacuated"}', value: 1 }
+          - { labels: '{alertname="BatonConsumerBlocked"}', value: 1 }
           - { labels: '{alertname="BatonDataDamaged"}', value: 1 }
           - { labels: '{alertname="BatonCopiesMissing"}', value: 1 }
           - { labels: '{alertname="BatonDataQuarantined"}', value: 1 }

@@ -82,6 +82,21 @@ groups:
           summary: Log cluster {{ $labels.log_cluster }} has a health warning.
           remedy: Run "baton log-cluster list" for the warning.
 
+      - alert: BatonPartitionsEvacuated
+        expr: max by (job, log_cluster) (baton_control_log_cluster_evacuated_partitions) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions have left the failed log cluster {{ $labels.log_cluster }}."
+          remedy: They may have no other fallback. Repair it and switch back, or retire it and register another.
+
+      - alert: BatonConsumerBlocked
+        expr: min by (job, consumer) (baton_control_consumer_blocked_partitions) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Consumer {{ $labels.consumer }} needs events that only a failed log cluster has.
+          remedy: Restore that cluster, or run "baton log-cluster abandon".
+
       - alert: BatonSwitchBlocked
         expr: max by (job) (baton_control_switch_blocked) > 0
         for: 2m

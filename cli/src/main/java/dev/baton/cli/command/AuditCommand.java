@@ -32,6 +32,11 @@ public final class AuditCommand implements Callable<Integer> {
         report.path("handoffs").size(),
         report.path("pending_count"),
         report.path("mismatch_count"));
+    if (report.path("evacuated_count").asInt() + report.path("abandoned_count").asInt() > 0) {
+      System.out.printf(
+          "%s epochs were evacuated, and %s abandoned.%n",
+          report.path("evacuated_count"), report.path("abandoned_count"));
+    }
     Map<String, ObjectNode> totals = new TreeMap<>();
     for (JsonNode handoff : report.path("handoffs")) {
       for (JsonNode result : handoff.path("consumers")) {

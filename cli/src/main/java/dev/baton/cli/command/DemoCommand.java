@@ -9,7 +9,10 @@ import dev.baton.bench.workload.Workload;
 import dev.baton.cli.local.LocalOptions;
 import dev.baton.client.ClusterClient;
 import dev.baton.client.ClusterFile;
+import dev.baton.common.UnavailableException;
 import dev.baton.verify.Verifier;
+import dev.baton.verify.api.Administration;
+import dev.baton.verify.api.Deadline;
 import dev.baton.verify.history.TestEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,10 +29,12 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Starts a local cluster, switches its log under load, and verifies every acked event.")
+        "Starts a local cluster, switches its log under load, kills the new log cluster, and verifies every acked event.")
 final class DemoCommand implements Callable<Integer> {
   private static final String CONSUMER_NAME = "demo-consumer";
 
+  private static final String TARGET = "green";
+  private static final Duration EVACUATION_TIMEOUT = Duration.ofMinutes(2);
   private static final int ONE_CORE_RATE = 75;
   private static final int ONE_CORE_PROBE_RATE = 4;
   private static final long MAX_PROBE_INTERVAL_MS = 5000;
@@ -53,8 +58,9 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    DemoDisplay display = new DemoDisplay();
+
     try (TemporaryCluster cluster = new TemporaryCluster(directory)) {
+      DemoDisplay display = new DemoDisplay(output -> killTarget(cluster, output));
       display.onMessage(
           "Starting a cluster in three zones, one process per node, in " + cluster.getDirectory());
       ClusterClient client =
@@ -82,6 +88,7 @@ final class DemoCommand implements Callable<Integer> {
       if (isKept) {
         // A registered consumer that has stopped would keep the log from being trimmed.
         cluster.stopConsumers();
+        cluster.startLogCluster(TARGET);
         client.connectAdmin().delete("/admin/consumers/" + CONSUMER_NAME);
         cluster.keepRunning();
         printAccess(cluster.getDirectory(), client.file(), display.getLargestEnvironment());
@@ -98,6 +105,27 @@ final class DemoCommand implements Callable<Integer> {
             1000L * partitionCount / batchesPerSecond,
             Verifier.chooseProbeInterval(partitionCount).toMillis(),
             MAX_PROBE_INTERVAL_MS));
+  }
+
+  private static void killTarget(TemporaryCluster cluster, DemoDisplay display) {
+    Administration administration =
+        new Administration(ClusterClient.openDirectory(cluster.getDirectory()));
+    display.onMessage("Killing all servers of " + TARGET);
+    cluster.killLogCluster(TARGET);
+    long remainingCount =
+        Deadline.after(EVACUATION_TIMEOUT)
+            .pollUntil(
+                () ->
+                    administration
+                        .get("/admin/partitions")
+                        .valueStream()
+                        .filter(partition -> !partition.has("evacuated_from"))
+                        .count(),
+                count -> count == 0);
+    if (remainingCount > 0) {
+      throw new UnavailableException(remainingCount + " partitions have not left " + TARGET);
+    }
+    display.onMessage("Every partition has evacuated " + TARGET + " by itself");
   }
 
   private static void printAccess(Path directory, ClusterFile file, TestEnvironment environment) {

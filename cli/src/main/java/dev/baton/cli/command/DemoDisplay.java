@@ -4,6 +4,7 @@ import dev.baton.bench.BenchmarkListener;
 import dev.baton.verify.history.TestEnvironment;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import picocli.CommandLine.Help.Ansi;
 
 /**
@@ -19,6 +20,21 @@ final class DemoDisplay implements BenchmarkListener {
   private List<TestEnvironment> environments = List.of();
   private long loggedSecond;
   private int loggedMovedCount;
+  private final Runnable finalStep;
+  private boolean isSwitchCompleted;
+
+  /** {@code finalStep} runs after the switch, under load. */
+  DemoDisplay(Consumer<DemoDisplay> finalStep) {
+    this.finalStep = () -> finalStep.accept(this);
+  }
+
+  @Override
+  public void onSwitchCompleted() {
+    synchronized (this) {
+      isSwitchCompleted = true;
+    }
+    finalStep.run();
+  }
 
   @Override
   public synchronized void onMessage(String message) {
@@ -36,6 +52,9 @@ final class DemoDisplay implements BenchmarkListener {
 
   @Override
   public synchronized void onProgress(Progress progress) {
+    if (isSwitchCompleted && (isTerminal || loggedMovedCount == progress.partitionCount())) {
+      return;
+    }
     int movedWidth = BAR_WIDTH * progress.movedCount() / progress.partitionCount();
     String status =
         "[%s%s] %d/%d on green, %,d events, %,d refused, %,d queries"

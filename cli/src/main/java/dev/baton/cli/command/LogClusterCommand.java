@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -17,10 +19,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Registers, lists and retires log clusters. */
-@Command(name = "log-cluster", description = "Register, list and retire log clusters.")
+/** Registers, lists, retires and abandons log clusters. */
+@Command(name = "log-cluster", description = "Register, list, retire and abandon log clusters.")
 public final class LogClusterCommand {
   private static final String PATH = "/admin/log-clusters";
+  private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(1);
 
   @Command(
       name = "list",
@@ -31,7 +34,15 @@ public final class LogClusterCommand {
   }
 
   static void printLogClusters(JsonNode logClusters) {
-    AdminOutput.printTable(logClusters, "name", "engine", "partition_count", "retired", "address");
+    AdminOutput.printTable(
+        logClusters,
+        "name",
+        "engine",
+        "partition_count",
+        "evacuated_count",
+        "fallback",
+        "retired",
+        "address");
     for (JsonNode logCluster : logClusters) {
       List<JsonNode> findings =
           logCluster
@@ -66,17 +77,18 @@ public final class LogClusterCommand {
               names = "--client-properties",
               paramLabel = "FILE",
               description = "A Java properties file with client settings, such as TLS and SASL.")
-          @Nullable Path propertiesFile) {
+          @Nullable Path propertiesFile,
+      @Option(
+              names = "--no-fallback",
+              description = "Evacuate no partition to it. Register it again to change that.")
+          boolean isExcluded) {
     Map<String, Object> body =
-        Map.of(
-            "name",
-            name,
-            "engine",
-            engine,
-            "address",
-            address,
-            "client_properties",
-            propertiesFile == null ? Map.of() : readProperties(propertiesFile));
+        new HashMap<>(Map.of("name", name, "engine", engine, "address", address));
+    body.put(
+        "client_properties", propertiesFile == null ? Map.of() : readProperties(propertiesFile));
+    if (isExcluded) {
+      body.put("fallback", false);
+    }
     AdminOutput.printReply(
         cluster,
         cluster.connectAdmin().postIdempotent(PATH, body),
@@ -111,6 +123,56 @@ public final class LogClusterCommand {
           });
       return 1;
     }
+  }
+
+  @Command(
+      name = "abandon",
+      description =
+          "Show what a failed log cluster has lost, and optionally continue without that.")
+  void abandonLogCluster(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Continue the waiting partitions and consumers with a gap. This cannot be undone.")
+          boolean isLossAccepted) {
+    AdminOutput.printReply(
+        cluster,
+        cluster
+            .connectAdmin()
+            .withTimeout(ABANDON_TIMEOUT)
+            .post(
+                PATH + "/" + ApiClient.encodeSegment(name) + "/abandon",
+                Map.of("accept_data_loss", isLossAccepted)),
+        LogClusterCommand::printLoss);
+  }
+
+  private static void printLoss(JsonNode report) {
+    String name = report.path("log_cluster").asText();
+    if (report.path("partitions").isEmpty() && report.path("consumers").isEmpty()) {
+      System.out.printf("No partition or consumer needs anything that %s has lost.%n", name);
+    }
+    if (!report.path("partitions").isEmpty()) {
+      AdminOutput.printTable(
+          report.path("partitions"),
+          "partition",
+          "system",
+          "writer_lost",
+          "surviving_sequence",
+          "lost_event_count",
+          "resume_sequence");
+      System.out.printf("A lost writer may have acked further events in its last moments.%n%n");
+    }
+    if (!report.path("consumers").isEmpty()) {
+      AdminOutput.printTable(
+          report.path("consumers"), "consumer", "partition", "first_sequence", "lost_event_count");
+      System.out.println();
+    }
+    System.out.println(
+        report.path("abandoned").asBoolean()
+            ? "Abandoned what " + name + " has lost."
+            : "Nothing was changed. To go on without these events, repeat with --accept-data-loss.");
   }
 
   private static Properties readProperties(Path file) {

@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.file.PathUtils;
@@ -29,6 +30,7 @@ final class TemporaryCluster implements AutoCloseable {
   private static final int FIRST_PORT = 9500;
   private static final int PORT_BLOCK_SIZE = 100;
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
 
   private final LocalCluster cluster;
   private final boolean ownsDirectory;
@@ -87,6 +89,23 @@ final class TemporaryCluster implements AutoCloseable {
             .redirectOutput(cluster.getLogFile(name).toFile())
             .start());
     return output;
+  }
+
+  void killLogCluster(String name) {
+    try {
+      for (String server : listServers(name)) {
+        cluster.findProcess(server).ifPresent(ProcessHandle::destroyForcibly);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void startLogCluster(String name) throws IOException, InterruptedException {
+    cluster.launchNodes(listServers(name));
+    for (String server : listServers(name)) {
+      cluster.waitUntilReady(server, READY_TIMEOUT);
+    }
   }
 
   void stopConsumers() {
@@ -153,5 +172,12 @@ final class TemporaryCluster implements AutoCloseable {
       reservation.close();
       throw e;
     }
+  }
+
+  private List<String> listServers(String logCluster) {
+    return ClusterClient.openDirectory(getDirectory()).file().nodes().stream()
+        .filter(node -> logCluster.equals(node.logCluster()))
+        .map(ClusterFile.Node::name)
+        .toList();
   }
 }

@@ -36,6 +36,11 @@ function renderLogClusters(clusters) {
         isNumeric: true,
         getCell: (cluster) => formatNumber(cluster.partition_count),
       },
+      {
+        title: "Evacuated",
+        isNumeric: true,
+        getCell: (cluster) => formatNumber(cluster.evacuated_count),
+      },
       { title: "", isNumeric: true, getCell: createRetireButton },
     ]),
   );
@@ -178,6 +183,7 @@ function renderHandoffs(handoffs) {
         getCell: (handoff) =>
           `${handoff.source} ${handoff.epoch} → ${handoff.target} ${handoff.next_epoch}`,
       },
+      { title: "Ending", getCell: (handoff) => handoff.ending ?? "sealed" },
       { title: "Sequence", isNumeric: true, getCell: (handoff) => formatNumber(handoff.sequence) },
       {
         title: "Matched",

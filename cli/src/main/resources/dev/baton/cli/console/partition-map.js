@@ -61,6 +61,9 @@ function describePartition(partition) {
   return [
     `Partition ${partition.partition}`,
     `epoch ${partition.epoch} on ${partition.log_cluster}`,
+    ...(partition.evacuated_from
+      ? [`evacuated from ${partition.evacuated_from}: ${partition.evacuation_reason}`]
+      : []),
     `writer ${partition.writer}`,
     `replicas ${partition.replicas.join(", ")}`,
     `${formatNumber(partition.sequence)} events`,

@@ -7,6 +7,7 @@ import dev.baton.engine.RegisteredSegmentStores;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.ReadResult;
+import dev.baton.log.SequenceRange;
 import dev.baton.logclient.LogClient;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
@@ -84,6 +85,10 @@ public final class ExactlyOnceConsumer {
                     findEnvironment(environments, logged).orElseThrow().name(),
                     read.partition(),
                     logged));
+          }
+          SequenceRange gap = read.result().gap();
+          if (gap != null) {
+            sink.processGap(read.partition(), gap);
           }
           session.recordRead(read.partition(), read.result());
         }

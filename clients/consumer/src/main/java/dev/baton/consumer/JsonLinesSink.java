@@ -11,6 +11,7 @@ import dev.baton.common.DurableFiles;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
+import dev.baton.log.SequenceRange;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -92,6 +93,19 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
   public void processBatch(EventBatch batch) throws IOException {
     discardUncommittedTail();
     batch.writeJsonLines(json);
+    json.flush();
+  }
+
+  @Override
+  public void processGap(int partition, SequenceRange gap) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("partition", partition);
+    json.writeObjectFieldStart("gap");
+    json.writeNumberField("first_sequence", gap.firstSequence());
+    json.writeNumberField("end_sequence", gap.endSequence());
+    json.writeEndObject();
+    json.writeEndObject();
+    json.writeRaw('\n');
     json.flush();
   }
 

@@ -11,14 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param checkpoint the end of everything read so far
  * @param freshAsOfMs every batch acked before this time, on this process's monotonic clock, is
  *     below {@code checkpoint}; never decreases
- * @param gap ends at {@code checkpoint}; a result with a gap has no batch
+ * @param gap sequences that this reader will never receive, because an operator abandoned their log
+ *     cluster. It ends at {@code checkpoint}, and the result has no batch.
  */
 public record ReadResult(
     List<LoggedBatch> batches,
     List<EpochBoundary> boundaries,
     Checkpoint checkpoint,
     long freshAsOfMs,
-    @Nullable Gap gap) {
+    @Nullable SequenceRange gap) {
   /** The freshness of a reader that has not yet reached the tail; safe to subtract from a time. */
   public static final long NEVER_FRESH = Long.MIN_VALUE / 2;
 

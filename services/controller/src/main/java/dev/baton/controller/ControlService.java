@@ -4,6 +4,7 @@ import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.Versioned;
+import dev.baton.controller.abandon.ClusterAbandonment;
 import dev.baton.controller.api.AdminRouter;
 import dev.baton.controller.api.ClusterApi;
 import dev.baton.controller.api.EnvironmentApi;
@@ -24,6 +25,7 @@ import dev.baton.controller.retention.Trimmer;
 import dev.baton.controller.status.ClusterStatus;
 import dev.baton.controller.status.ControlMetrics;
 import dev.baton.controller.status.StatusReporter;
+import dev.baton.controller.switching.CapacityCheck;
 import dev.baton.controller.switching.HandoffSender;
 import dev.baton.controller.switching.Preflight;
 import dev.baton.controller.switching.SwitchDriver;
@@ -102,8 +104,16 @@ public final class ControlService {
             clusterSettings.partitionCount(),
             new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions));
     new UpgradeApi(access).addRoutes(router);
-    new SwitchApi(switches, new Preflight(stores, snapshots)).addRoutes(router);
-    new LogClusterApi(access, snapshots, new Retirement(metadata, remover, snapshots))
+    new SwitchApi(
+            switches,
+            new Preflight(
+                stores, snapshots, new CapacityCheck(access.rpc(), access.watchFeatures())))
+        .addRoutes(router);
+    new LogClusterApi(
+            access,
+            snapshots,
+            new Retirement(metadata, remover, snapshots),
+            new ClusterAbandonment(metadata, access.rpc(), stores, snapshots))
         .addRoutes(router);
     Supplier<ClusterStatus> status =
         new StatusReporter(access, snapshots, cachedHistory)::getStatus;

@@ -26,6 +26,8 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeStatus;
 import dev.baton.node.PartitionStatus;
+import dev.baton.transport.rpc.RpcClient;
+import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -70,6 +73,21 @@ public final class FakeCluster {
   public static Checkpoint createCheckpoint(int epoch, long offset) {
     long sequence = (epoch - 1) * 100L + offset;
     return new Checkpoint(new Position(epoch, offset), sequence, sequence * 31);
+  }
+
+  /**
+   * Returns a client whose calls get the encoded reply that {@code server} returns for their target
+   * and request.
+   */
+  public static RpcClient createRpcClient(BiFunction<Endpoint, Object, byte[]> server) {
+    return new RpcClient() {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+        return CompletableFuture.completedFuture(
+            method.replyCodec().decoder().apply(server.apply(target, request)));
+      }
+    };
   }
 
   public InMemorySegmentStore getStore(String name) {

@@ -90,7 +90,8 @@ final class ClusterProbe {
   private CompletableFuture<Void> runTrial() {
     long startMs = loop.monotonicMs();
     trialStartMs = OptionalLong.of(startMs);
-    return OpenSegment.runTrialAppend(context, logCluster)
+    return OpenSegment.createTrialSegment(context, 0, logCluster)
+        .thenAccept(trial -> trial.deleteUnlisted(context))
         .whenCompleteAsync(
             (_, failure) -> {
               trialStartMs = OptionalLong.empty();

@@ -7,6 +7,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.route.Segment;
 import dev.baton.log.state.PartitionState;
 import dev.baton.log.state.StateDelta;
+import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.Handoff;
 import dev.baton.log.write.OpenSegment;
 import dev.baton.log.write.PartitionWriter;
@@ -83,6 +84,10 @@ final class PartitionAgent {
         new PartitionEvacuator(
             host, partition, segment -> startWriter(AcquisitionPolicy.Action.EVACUATE, segment));
     this.state = createEmptyState();
+  }
+
+  CompletableFuture<Integer> abandonSegment(Abandonment abandonment) {
+    return evacuator.abandonSegment(abandonment, state, resumed -> state = resumed);
   }
 
   PartitionEvacuator evacuator() {

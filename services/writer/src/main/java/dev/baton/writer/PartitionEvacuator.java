@@ -3,19 +3,26 @@ package dev.baton.writer;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.Backoff;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.route.SegmentState;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.state.PartitionState;
+import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.Evacuation;
 import dev.baton.log.write.OpenSegment;
 import dev.baton.log.write.PartitionWriter;
+import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one node's evacuations of one partition, one at a time. It keeps the node's writer, also a
- * stopped one, until a later epoch has begun, because only that writer knows the confirmed end.
- * Confined to the loop.
+ * Runs one node's evacuations and abandonments of one partition, one at a time. It keeps the node's
+ * writer, also a stopped one, until a later epoch has begun, because only that writer knows the
+ * confirmed end. Confined to the loop.
  */
 final class PartitionEvacuator {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionEvacuator.class);
@@ -68,30 +75,66 @@ final class PartitionEvacuator {
     return !isInProgress && host.loop().monotonicMs() >= nextAttemptMs;
   }
 
-  void startAttempt(String destination, String reason) {
+  boolean knowsEndOf(SegmentId id) {
+    return writer != null && writer.segment().id().equals(id);
+  }
+
+  /** Completes with the new epoch. */
+  CompletableFuture<Integer> startAttempt(String destination, String reason) {
     PartitionWriter leaving = requireNonNull(writer);
-    String source = leaving.segment().logCluster();
+    Counter counter =
+        host.meters()
+            .counter("baton.writer.evacuations", "log_cluster", leaving.segment().logCluster());
+    return awaitAttempt(Evacuation.evacuatePartition(host.writers(), leaving, destination, reason))
+        .thenApply(epoch -> {
+          counter.increment();
+          return epoch;
+        });
+  }
+
+  /**
+   * Completes with the new epoch. If there is a gap, {@code stateListener} first gets the state
+   * after it.
+   */
+  CompletableFuture<Integer> abandonSegment(
+      Abandonment abandonment, PartitionState state, Consumer<PartitionState> stateListener) {
+    if (isInProgress) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("partition " + partition + " is being evacuated"));
+    }
+    if (knowsEndOf(abandonment.segment())) {
+      return startAttempt(abandonment.destination(), SegmentState.Abandoned.REASON);
+    }
+    return awaitAttempt(
+        abandonment
+            .replaceSegment(host.writers(), state)
+            .thenApplyAsync(
+                result -> {
+                  stateListener.accept(result.state());
+                  return result.segment();
+                },
+                host.loop()));
+  }
+
+  private CompletableFuture<Integer> awaitAttempt(CompletableFuture<OpenSegment> attempt) {
     isInProgress = true;
     host.loop()
         .onCompletion(
-            Evacuation.evacuatePartition(host.writers(), leaving, destination, reason),
+            attempt,
             segment -> {
               isInProgress = false;
-              host.meters().counter("baton.writer.evacuations", "log_cluster", source).increment();
               successListener.accept(segment);
             },
-            failure -> {
-              isInProgress = false;
-              if (failureCount++ == 0) {
-                LOG.info(
-                    "The evacuation of partition {} to {} failed: {}",
-                    partition,
-                    destination,
-                    failure.toString());
-              }
-              nextAttemptMs =
-                  host.loop().monotonicMs()
-                      + BACKOFF.drawDelayMs(failureCount, host.writers().random());
-            });
+            this::recordFailure);
+    return attempt.thenApply(next -> next.segment().id().epoch());
+  }
+
+  private void recordFailure(Throwable failure) {
+    isInProgress = false;
+    if (failureCount++ == 0) {
+      LOG.info("The evacuation of partition {} failed: {}", partition, failure.toString());
+    }
+    nextAttemptMs =
+        host.loop().monotonicMs() + BACKOFF.drawDelayMs(failureCount, host.writers().random());
   }
 }

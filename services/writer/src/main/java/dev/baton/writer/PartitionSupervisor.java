@@ -57,7 +57,7 @@ public final class PartitionSupervisor {
             .toList();
     this.evacuations = new EvacuationPolicy(host);
     this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
-    this.endpoints = new WriterEndpoints(host, agents, evacuations, () -> isStopping);
+    this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
     this.heartbeats =
         new BatchedPoll<>(
             host.loop(),
@@ -88,6 +88,7 @@ public final class PartitionSupervisor {
     host.loop()
         .execute(() -> {
           endpoints.serveMethods(node);
+          new EvacuationEndpoints(host, agents, evacuations).serveMethods(node);
           runTick();
         });
   }

@@ -5,15 +5,14 @@ import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
-import dev.baton.log.segment.SegmentRecord;
-import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.state.StateDelta;
+import dev.baton.log.write.PartitionWriter;
 import dev.baton.logclient.protocol.AppendReply;
 import dev.baton.logclient.protocol.AppendRequest;
+import dev.baton.logclient.protocol.CapacityTrial;
 import dev.baton.logclient.protocol.HandoffCommand;
 import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.HeartbeatRequest;
-import dev.baton.logclient.protocol.RetainedRead;
 import dev.baton.logclient.protocol.SealRequest;
 import dev.baton.logclient.protocol.TailReply;
 import dev.baton.logclient.protocol.TailReport;
@@ -41,16 +40,12 @@ final class WriterEndpoints {
   private final SupervisorContext host;
   private final List<PartitionAgent> agents;
   private final BooleanSupplier isStopping;
-  private final EvacuationPolicy evacuations;
+
   private long unconfirmedBytes;
   private long maxIdCountPerWindow = Long.MAX_VALUE;
 
-  WriterEndpoints(
-      SupervisorContext host,
-      List<PartitionAgent> agents,
-      EvacuationPolicy evacuations,
-      BooleanSupplier isStopping) {
-    this.evacuations = evacuations;
+  WriterEndpoints(SupervisorContext host, List<PartitionAgent> agents, BooleanSupplier isStopping) {
+
     this.isStopping = isStopping;
     this.host = host;
     this.agents = agents;
@@ -66,11 +61,7 @@ final class WriterEndpoints {
         requests -> CompletableFuture.completedFuture(handleHeartbeats(requests)));
     transport.serveMethod(node, WriterMethods.SEAL, this::handleSeal);
     transport.serveMethod(node, HandoffCommand.METHOD, this::handleHandoff);
-    transport.serveMethod(node, WriterMethods.READ, this::handleRead);
-    transport.serveMethod(
-        node,
-        ClusterObservation.METHOD,
-        name -> CompletableFuture.completedFuture(evacuations.getDetector(name).observeCluster()));
+    transport.serveMethod(node, CapacityTrial.METHOD, this::handleTrial);
   }
 
   void setWindowLimit(long idCount) {
@@ -177,21 +168,13 @@ final class WriterEndpoints {
         writing -> writing.handoff().moveToCluster(command.logCluster(), command.guards()));
   }
 
-  private CompletableFuture<List<SegmentRecord>> handleRead(RetainedRead read) {
-    List<SegmentRecord> records =
-        host.writers()
-            .retainedRecords()
-            .readRecords(
-                read.segment(),
-                read.fromOffset(),
-                read.endOffset(),
-                Math.min(read.maxBytes(), SegmentStore.MAX_RECORD_BYTES));
-    return records.isEmpty()
-        ? CompletableFuture.failedFuture(
-            new UnavailableException(
-                "%s does not retain offset %d of segment %s"
-                    .formatted(host.nodeName(), read.fromOffset(), read.segment())))
-        : CompletableFuture.completedFuture(records);
+  private CompletableFuture<CapacityTrial.Result> handleTrial(CapacityTrial trial) {
+    List<PartitionWriter> writers =
+        trial.partitions().stream()
+            .flatMap(partition -> findWriting(partition).stream())
+            .map(PartitionAgent.Writing::writer)
+            .toList();
+    return CapacityTrialRun.runTrial(host.writers(), writers, trial.logCluster());
   }
 
   private <T> CompletableFuture<T> callWriter(

@@ -106,6 +106,9 @@ public final class Benchmark {
       List<String> failures = new ArrayList<>();
       try {
         timing = settings.hasSwitch() ? switchRun.runSwitch() : null;
+        if (timing != null) {
+          listener.onSwitchCompleted();
+        }
       } catch (ApiException | UnavailableException e) {
         // The data is verified all the same.
         failures.add(String.valueOf(e.getMessage()));

@@ -13,6 +13,9 @@ public interface BenchmarkListener {
   /** Receives the workload's environments, largest first. */
   default void onEnvironments(List<TestEnvironment> environments) {}
 
+  /** Is called once the switch has completed. The load continues until it returns. */
+  default void onSwitchCompleted() {}
+
   /** Is called several times a second while the load runs. */
   default void onProgress(Progress progress) {}
 

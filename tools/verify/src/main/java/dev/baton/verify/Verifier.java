@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ public final class Verifier implements Service {
   private final TaskGroup timers = new TaskGroup();
   private final TaskGroup requests = new TaskGroup();
   private final List<EnvironmentProbe> probes = new ArrayList<>();
+  private Set<String> earlierEvacuations = Set.of();
 
   private Verifier(ClusterClient cluster, Duration probeInterval, ProbeListener listener) {
     this.probeInterval = probeInterval;
@@ -91,6 +93,7 @@ public final class Verifier implements Service {
       ClusterClient cluster, Duration probeInterval, ProbeListener listener) {
     Verifier verifier = new Verifier(cluster, probeInterval, listener);
     try {
+      verifier.earlierEvacuations = verifier.listEvacuations();
       verifier.createProbes();
       verifier.startTimers();
       return verifier;
@@ -251,6 +254,17 @@ public final class Verifier implements Service {
     }
   }
 
+  /** Returns the partition and the epoch of each evacuation in the audit. */
+  private Set<String> listEvacuations() {
+    return administration
+        .get("/admin/audit")
+        .path("handoffs")
+        .valueStream()
+        .filter(handoff -> handoff.path("ending").asText().equals("evacuated"))
+        .map(handoff -> handoff.path("partition") + ":" + handoff.path("epoch"))
+        .collect(Collectors.toSet());
+  }
+
   private VerifierReport buildReport(
       List<EnvironmentHistory> histories, boolean isConsumerChecked) {
     List<SentBatch> batches =
@@ -271,6 +285,9 @@ public final class Verifier implements Service {
         probeInterval.toMillis(),
         unknownPromises,
         isConsumerChecked,
+        listEvacuations().stream()
+            .filter(evacuation -> !earlierEvacuations.contains(evacuation))
+            .count(),
         ingestNodes,
         context.getTrackers().stream()
             .flatMap(tracker -> tracker.getDelays().stream())

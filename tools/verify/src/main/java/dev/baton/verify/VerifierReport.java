@@ -10,6 +10,7 @@ import java.util.Map;
  * The result of a run of {@link Verifier}. The counts are those of its probes.
  *
  * @param unknownPromises those whose time bound may have been broken between two probes
+ * @param evacuationCount how often a partition left a failed log cluster during the run
  * @param ingestNodes what each ingest node did by itself, before retries through other nodes
  * @param violations the first few of each kind
  */
@@ -26,6 +27,7 @@ public record VerifierReport(
     long probeIntervalMs,
     List<Integer> unknownPromises,
     boolean consumerChecked,
+    long evacuationCount,
     Map<String, EntryNodeTracker.Summary> ingestNodes,
     List<Delay> delays,
     List<Violation> violations) {
@@ -53,6 +55,10 @@ public record VerifierReport(
         text.append("      the time bound may have been broken between two probes\n");
       }
       found.forEach(violation -> text.append("      %s%n".formatted(violation)));
+    }
+    if (evacuationCount > 0) {
+      text.append(
+          "      including %,d evacuations from a failed log cluster".formatted(evacuationCount));
     }
     return text.toString().stripTrailing();
   }

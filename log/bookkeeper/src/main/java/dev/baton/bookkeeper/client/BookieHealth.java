@@ -76,7 +76,9 @@ final class BookieHealth {
           Outcome.FAILED,
           stale
               + " have empty, old or damaged disks, so the ends of the open segments that they share are unknown",
-          "To go on without the records that only those disks had, create the file accept-data-loss in the data directories of these log servers.");
+          "To go on without the records that only those disks had, run \"baton log-cluster abandon "
+              + logCluster.name()
+              + "\".");
     }
     List<String> repairing =
         listBookies(status -> status.staleDisk() || status.incompleteLedgerCount() > 0);

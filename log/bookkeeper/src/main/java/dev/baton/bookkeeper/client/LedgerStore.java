@@ -120,6 +120,11 @@ public final class LedgerStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Void> discardSegment(SegmentId id) {
+    return ledgers.deleteLedger(LedgerRecord.toLedgerId(id));
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId>> listSegments() {
     return ledgers
         .listLedgers()

@@ -31,8 +31,6 @@ import org.slf4j.LoggerFactory;
  * disk it needs both to have kept theirs. One thread at a time may change it.
  */
 final class DiskIntegrity {
-  /** An operator creates this file in the data directory to continue without the missing disks. */
-  static final String OVERRIDE_FILE = "accept-data-loss";
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskIntegrity.class);
 
@@ -42,7 +40,7 @@ final class DiskIntegrity {
   private final Path sentinelFile;
 
   private final Path identityFile;
-  private final Path overrideFile;
+
   private final DiskCounter counter;
   private final long predecessorStopMs;
   private volatile boolean isIntact;
@@ -59,7 +57,7 @@ final class DiskIntegrity {
     }
     sentinelFile = directory.resolve("sentinel");
     identityFile = directory.resolve("sentinel-identity");
-    overrideFile = node.dataDirectory().resolve(OVERRIDE_FILE);
+
     counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
     isIntact = !counter.isStale() && hasOriginalSentinel();
     // A predecessor on another disk runs until the counter fences it.
@@ -122,16 +120,12 @@ final class DiskIntegrity {
    */
   boolean canProveEntryAbsent(List<BookieStatus> peers) {
     boolean hasLostTwoDisks = isStale() && peers.stream().anyMatch(BookieStatus::staleDisk);
-    return isIntact
-        || (peers.size() == LedgerRecord.COPY_COUNT - 1 && !hasLostTwoDisks)
-        || Files.exists(overrideFile);
+    return isIntact || (peers.size() == LedgerRecord.COPY_COUNT - 1 && !hasLostTwoDisks);
   }
 
-  /**
-   * Records that no ledger is in limbo, and withdraws an override before a later fault can use it.
-   */
+  /** Records that no ledger is in limbo. */
   void markRestored() throws IOException {
-    Files.deleteIfExists(overrideFile);
+
     if (!isIntact) {
       DurableFiles.replaceFile(sentinelFile, new byte[0]);
       DurableFiles.replaceFile(identityFile, readSentinelIdentity());

@@ -71,14 +71,14 @@ class LostEntriesTest extends BookieFaultFixture {
     assertThat(awaitResult(otherStore.checkHealth()))
         .anyMatch(check ->
             check.outcome() == HealthCheck.Outcome.FAILED
-                && check.remedy().contains(DiskIntegrity.OVERRIDE_FILE));
+                && check.remedy().contains("baton log-cluster abandon blue"));
 
-    for (int index = 0; index < 2; index++) {
-      Files.createFile(bookies.getDisk(index).resolve(DiskIntegrity.OVERRIDE_FILE));
-    }
-    assertThat(fenceWithRetries()).isLessThanOrEqualTo(3);
+    awaitResult(otherStore.listSegments())
+        .forEach(lost -> awaitResult(otherStore.discardSegment(lost)));
     bookies.waitUntilReady(0);
-    assertThat(bookies.getDisk(0).resolve(DiskIntegrity.OVERRIDE_FILE)).doesNotExist();
+    bookies.waitUntilReady(1);
+    assertThat(awaitResult(otherStore.checkHealth()))
+        .noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED);
   }
 
   @Test

@@ -24,6 +24,19 @@ public record RecordState(
   public static final RecordState INITIAL =
       new RecordState(0, 0, 0, 0, 0, Checkpoint.START.position());
 
+  /** No epoch has this many batches. */
+  private static final long BATCH_INDEXES_PER_EPOCH = 1L << 36;
+
+  /**
+   * Returns the state in which {@code epoch} continues from the abandoned {@code end}. Its batch
+   * indexes are above all earlier ones, so every standby discards the IDs of the batches that were
+   * lost.
+   */
+  public static RecordState afterGap(Checkpoint end, int epoch, Position recoveryStart) {
+    return new RecordState(
+        end.sequence(), end.checksum(), epoch * BATCH_INDEXES_PER_EPOCH, 0, 0, recoveryStart);
+  }
+
   public static RecordState readFrom(ByteBuffer buffer) {
     return new RecordState(
         buffer.getLong(),

@@ -3,12 +3,12 @@ package dev.baton.log.read;
 import dev.baton.log.Batch;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
-import dev.baton.log.Gap;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.RunningChecksum;
+import dev.baton.log.SequenceRange;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordState;
 import dev.baton.log.segment.SegmentId;
@@ -31,7 +31,7 @@ final class VerifiedPrefix {
   private long nextOffset;
 
   private @Nullable ByteBuffer unfinishedPayload;
-  private @Nullable Gap gap;
+  private @Nullable SequenceRange gap;
 
   VerifiedPrefix(int partition, Checkpoint from) {
     this.partition = partition;
@@ -94,7 +94,7 @@ final class VerifiedPrefix {
   /** Continues from {@code target} in the same epoch, and reports the events before it as a gap. */
   void skipTo(Checkpoint target) {
     if (target.sequence() > checkpoint.sequence()) {
-      gap = new Gap(checkpoint.sequence(), target.sequence());
+      gap = new SequenceRange(checkpoint.sequence(), target.sequence());
     } else if (target.sequence() < checkpoint.sequence()
         || target.position().compareTo(checkpoint.position()) < 0) {
       throw createMismatchException("its epoch was abandoned at the earlier " + target);

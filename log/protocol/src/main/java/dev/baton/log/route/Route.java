@@ -114,7 +114,7 @@ public record Route(
         switch (state) {
           case SegmentState.Sealed _ -> null;
           case SegmentState.Evacuated evacuated -> evacuated.reason();
-          case SegmentState.Abandoned _ -> "an operator abandoned it";
+          case SegmentState.Abandoned _ -> SegmentState.Abandoned.REASON;
         };
     return new Route(
         partition,

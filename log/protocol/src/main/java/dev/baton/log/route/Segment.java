@@ -50,6 +50,10 @@ public record Segment(
     return state instanceof SegmentState.Pending;
   }
 
+  public boolean isAbandoned() {
+    return state instanceof SegmentState.Abandoned;
+  }
+
   /** Returns the recorded end, or null while the segment is pending or open. */
   public @Nullable Checkpoint end() {
     return state instanceof SegmentState.Ended ended ? ended.end() : null;
@@ -57,7 +61,7 @@ public record Segment(
 
   /** Returns whether the route may still record a copy. Once false, it stays false. */
   public boolean acceptsCopy() {
-    return copy == null && !(state instanceof SegmentState.Abandoned);
+    return copy == null && !isAbandoned();
   }
 
   /** Returns whether the segment or its copy is stored on the log cluster {@code name}. */
@@ -75,7 +79,7 @@ public record Segment(
     }
     boolean isCopied =
         copy != null && copy.containsOffset(position.epoch() == id.epoch() ? position.offset() : 0);
-    return !logCluster.equals(name) || !(isCopied || state instanceof SegmentState.Abandoned);
+    return !logCluster.equals(name) || !(isCopied || isAbandoned());
   }
 
   public Segment withState(SegmentState newState) {
@@ -101,7 +105,7 @@ public record Segment(
         isPending(),
         end(),
         state instanceof SegmentState.Evacuated evacuated ? evacuated.reason() : null,
-        state instanceof SegmentState.Abandoned ? true : null,
+        isAbandoned() ? true : null,
         copy);
   }
 }

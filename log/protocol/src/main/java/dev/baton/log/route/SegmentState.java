@@ -24,5 +24,7 @@ public sealed interface SegmentState {
   record Evacuated(Checkpoint end, String reason) implements Ended {}
 
   /** An operator accepted the loss of its records. Readers reach {@code end} through a gap. */
-  record Abandoned(Checkpoint end) implements Ended {}
+  record Abandoned(Checkpoint end) implements Ended {
+    public static final String REASON = "an operator abandoned it";
+  }
 }

@@ -50,6 +50,11 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Void> discardSegment(SegmentId id) {
+    return guardCall(() -> store.discardSegment(id));
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId>> listSegments() {
     return guardCall(store::listSegments);
   }

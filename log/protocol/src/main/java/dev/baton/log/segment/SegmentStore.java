@@ -32,6 +32,14 @@ public interface SegmentStore extends Service {
   /** Fences the segment and discards all of it. Succeeds if it does not exist. */
   CompletableFuture<Void> deleteSegment(SegmentId id);
 
+  /**
+   * Discards a segment that nothing will use again, if possible without the servers, which may be
+   * lost.
+   */
+  default CompletableFuture<Void> discardSegment(SegmentId id) {
+    return deleteSegment(id);
+  }
+
   /** Lists the segments that were created and not deleted, so that orphans can be found. */
   CompletableFuture<List<SegmentId>> listSegments();
 

@@ -4,7 +4,11 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.format.IdRun;
 import dev.baton.log.format.RecordState;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * What a writer needs to continue a partition after a confirmed prefix. It holds nothing
@@ -12,8 +16,14 @@ import java.util.List;
  * prefix never ends between fragments of a batch that may still count. Confined to one event loop.
  */
 public final class PartitionState {
+  private static final int MAX_DELTA_COUNT = 64;
+
   private final DeduplicationWindow window = new DeduplicationWindow();
   private final long windowMs;
+
+  /** The batch count at the end of each recent delta. */
+  private final NavigableMap<Long, Long> batchCountsBySequence = new TreeMap<>();
+
   private Position end = Checkpoint.START.position();
   private RecordState stamp = RecordState.INITIAL;
 
@@ -65,6 +75,43 @@ public final class PartitionState {
     delta.runs().forEach(window::addRun);
     if (delta.isComplete()) {
       extendPrefix(List.of(), delta.end(), delta.stamp());
+      batchCountsBySequence.put(delta.stamp().sequence(), delta.stamp().batchCount());
+      if (batchCountsBySequence.size() > MAX_DELTA_COUNT) {
+        batchCountsBySequence.pollFirstEntry();
+      }
     }
+  }
+
+  /**
+   * Returns a new state in which {@code epoch} continues from the abandoned {@code gapEnd}. It
+   * keeps only IDs that are known to lie below {@code survivingSequence}, so that the resend of a
+   * lost batch is stored.
+   */
+  public PartitionState copyAcrossGap(long survivingSequence, Checkpoint gapEnd, int epoch) {
+    Map.Entry<Long, Long> delta = batchCountsBySequence.floorEntry(survivingSequence);
+    long endIndex =
+        stamp.sequence() <= survivingSequence
+            ? stamp.batchCount()
+            : delta == null ? 0 : delta.getValue();
+    long firstIndex = window.endIndex() - window.idCount();
+    RecordState start = RecordState.afterGap(gapEnd, epoch, new Position(epoch, 0));
+    List<IdRun> runs = new ArrayList<>();
+    long batchCount = start.batchCount();
+    for (IdRun run : window.copyRuns(firstIndex, (int) Math.max(0, endIndex - firstIndex))) {
+      runs.add(new IdRun(batchCount, run.logTimeMs(), run.words()));
+      batchCount += run.idCount();
+    }
+    PartitionState copy = new PartitionState(windowMs);
+    copy.extendPrefix(
+        runs,
+        gapEnd.position(),
+        new RecordState(
+            start.sequence(),
+            start.checksum(),
+            batchCount,
+            stamp.logTimeMs(),
+            stamp.wallClockMs(),
+            start.recoveryStart()));
+    return copy;
   }
 }

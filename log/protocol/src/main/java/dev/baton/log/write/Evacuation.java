@@ -1,16 +1,9 @@
 package dev.baton.log.write;
 
-import dev.baton.common.ConflictException;
-import dev.baton.common.Versioned;
-import dev.baton.log.format.RecordState;
-import dev.baton.log.route.Route;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.state.PartitionState;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 
 /**
  * One attempt of a writer, running or stopped, to leave its log cluster without that cluster's
@@ -30,62 +23,16 @@ public final class Evacuation {
   public static CompletableFuture<OpenSegment> evacuatePartition(
       WriterContext context, PartitionWriter writer, String destination, String reason) {
     SegmentId id = writer.segment().id();
-    return replaceSegment(
+    return SegmentReplacement.replaceSegment(
         context,
         id,
         destination,
         _ -> {
           PartitionState state = writer.stopForEvacuation(id);
           context.retainedRecords().pinSegment(id);
-          return new Transition(
-              new SegmentState.Evacuated(state.checkpoint(), reason), state.stamp());
+          SegmentState.Evacuated ended = new SegmentState.Evacuated(state.checkpoint(), reason);
+          return new SegmentReplacement(
+              state.stamp(), (route, next) -> route.withSuccessor(ended, next));
         });
-  }
-
-  /** How the old segment ends, and the state from which the new one starts. */
-  record Transition(SegmentState.Ended ended, RecordState stamp) {}
-
-  /**
-   * Replaces the current segment {@code id} without a fence. {@code prepare} gets the new epoch.
-   */
-  static CompletableFuture<OpenSegment> replaceSegment(
-      WriterContext context, SegmentId id, String destination, IntFunction<Transition> prepare) {
-    return RouteUpdate.readRoute(context, id.partition())
-        .thenComposeAsync(
-            base -> {
-              int epoch = base.value().nextEpoch();
-              requireUnchanged(base.value(), id, epoch);
-              return OpenSegment.createSegment(context, id.partition(), epoch, destination)
-                  .thenCompose(next ->
-                      next.closeOnFailure(
-                          CompletableFuture.supplyAsync(() -> prepare.apply(epoch), context.loop())
-                              .thenCompose(transition ->
-                                  commitTransition(context, base, transition, next))));
-            },
-            context.loop());
-  }
-
-  private static CompletableFuture<OpenSegment> commitTransition(
-      WriterContext context, Versioned<Route> base, Transition transition, OpenSegment next) {
-    UnaryOperator<Route> change =
-        route -> {
-          if (route.currentSegment().equals(next.segment())) {
-            return route;
-          }
-          requireUnchanged(route, base.value().currentSegment().id(), next.segment().id().epoch());
-          return route.withSuccessor(transition.ended(), next.segment());
-        };
-    return next.appendStamp(transition.stamp())
-        .thenComposeAsync(
-            stamped ->
-                RouteUpdate.updateRoute(context, base, List.of(), change).thenApply(_ -> stamped),
-            context.loop());
-  }
-
-  private static void requireUnchanged(Route route, SegmentId currentId, int nextEpoch) {
-    if (!route.currentSegment().id().equals(currentId) || route.nextEpoch() != nextEpoch) {
-      throw new ConflictException(
-          "the route changed while segment " + currentId + " was being replaced");
-    }
   }
 }

@@ -11,6 +11,7 @@ import dev.baton.log.format.RecordCodec;
 import dev.baton.log.format.RecordState;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentStore;
@@ -62,7 +63,7 @@ final class LogReplay {
               .formatted(route.partition(), end, state.end()));
     }
     List<Segment> segments = route.withoutPending().segments();
-    return findLastStamp(segments, segments.size() - 1, last)
+    return findLastStamp(route, segments.size() - 1, last)
         .thenComposeAsync(
             stamp -> {
               Position start = Collections.max(List.of(state.end(), stamp.recoveryStart()));
@@ -92,17 +93,21 @@ final class LogReplay {
   }
 
   /** Searches backward through segments that hold only headers. */
-  private CompletableFuture<RecordState> findLastStamp(
-      List<Segment> segments, int index, LogRecord last) {
+  private CompletableFuture<RecordState> findLastStamp(Route route, int index, LogRecord last) {
     if (last instanceof LogRecord.Stamped stamped) {
       return CompletableFuture.completedFuture(stamped.stamp());
     }
     if (index == 0) {
       return CompletableFuture.completedFuture(RecordState.INITIAL);
     }
-    Segment previous = segments.get(index - 1);
+    Segment previous = route.segments().get(index - 1);
+    if (previous.state() instanceof SegmentState.Abandoned abandoned) {
+      Position start = new Position(route.segments().get(index).id().epoch(), 0);
+      return CompletableFuture.completedFuture(
+          RecordState.afterGap(abandoned.end(), route.nextEpoch(), start));
+    }
     return readLastRecord(previous, requireNonNull(previous.end()).position().offset())
-        .thenCompose(record -> findLastStamp(segments, index - 1, record));
+        .thenCompose(record -> findLastStamp(route, index - 1, record));
   }
 
   private CompletableFuture<Void> replaySegments(
@@ -116,7 +121,9 @@ final class LogReplay {
     for (Segment segment : segments) {
       long fromOffset = segment.id().epoch() == start.epoch() ? start.offset() : 0;
       long endOffset = segment.end() == null ? end.offset() : segment.end().position().offset();
-      if (segment.id().epoch() >= start.epoch() && fromOffset < endOffset) {
+      if (segment.id().epoch() >= start.epoch()
+          && fromOffset < endOffset
+          && !segment.isAbandoned()) {
         replayed =
             replayed.thenCompose(_ ->
                 context.useReader(

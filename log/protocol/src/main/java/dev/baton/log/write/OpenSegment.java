@@ -35,10 +35,13 @@ public record OpenSegment(Segment segment, SegmentAppender appender, Position he
                 }));
   }
 
-  /** Completes once {@code logCluster} has confirmed an append to a trial segment. */
-  public static CompletableFuture<Void> runTrialAppend(WriterContext context, String logCluster) {
-    return createSegment(context, -1, 1, logCluster)
-        .thenAccept(trial -> trial.deleteUnlisted(context));
+  /**
+   * Creates a segment of no partition. Engines place those with different {@code index} on
+   * different servers.
+   */
+  public static CompletableFuture<OpenSegment> createTrialSegment(
+      WriterContext context, int index, String logCluster) {
+    return createSegment(context, -1 - index, 1, logCluster);
   }
 
   /** Proves that the segment is writable now. */
@@ -76,7 +79,7 @@ public record OpenSegment(Segment segment, SegmentAppender appender, Position he
    * Tries to delete a segment that was never offered to a route. The controller deletes what
    * remains.
    */
-  void deleteUnlisted(WriterContext context) {
+  public void deleteUnlisted(WriterContext context) {
     appender
         .closeSegment()
         .whenComplete((_, _) ->

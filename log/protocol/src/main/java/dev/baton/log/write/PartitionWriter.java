@@ -59,6 +59,7 @@ public final class PartitionWriter {
   private CompletableFuture<Checkpoint> sealedEnd = new CompletableFuture<>();
   private Position previousEnd;
   private boolean hasMovedToNode;
+  private long confirmedBytes;
 
   /** When the writer stopped, the start of its longest unfinished wait. */
   private long stallStartMs;
@@ -88,6 +89,10 @@ public final class PartitionWriter {
 
   public Segment segment() {
     return current.segment();
+  }
+
+  public long getConfirmedBytes() {
+    return confirmedBytes;
   }
 
   public long getMaxAckLatencyMs() {
@@ -237,6 +242,7 @@ public final class PartitionWriter {
         && appendsInFlight.element().offset().state() == Future.State.SUCCESS) {
       Append append = appendsInFlight.remove();
       freshAsOfMs = append.startMs();
+      confirmedBytes += append.bytes().length;
       applyRecord(append.record(), new SegmentRecord(append.offset().resultNow(), append.bytes()));
     }
     scheduleAppend();

@@ -7,6 +7,8 @@ import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
+import dev.baton.controller.abandon.ClusterAbandonment;
+import dev.baton.controller.abandon.LossReport;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.controller.retention.Retirement;
@@ -16,6 +18,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +42,8 @@ public final class LogClusterApi {
       @Nullable JsonNode clientProperties,
       @Nullable Boolean fallback) {}
 
+  record AbandonRequest(boolean acceptDataLoss) {}
+
   record RetirementRefusal(String error, List<String> neededBy) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogClusterApi.class);
@@ -48,17 +53,23 @@ public final class LogClusterApi {
   private final MetadataStore metadata;
   private final Supplier<ClusterSnapshot> snapshots;
   private final Retirement retirement;
+  private final ClusterAbandonment abandonment;
 
   public LogClusterApi(
-      ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots, Retirement retirement) {
+      ClusterAccess cluster,
+      Supplier<ClusterSnapshot> snapshots,
+      Retirement retirement,
+      ClusterAbandonment abandonment) {
     this.cluster = cluster;
     this.metadata = cluster.metadata();
     this.snapshots = snapshots;
     this.retirement = retirement;
+    this.abandonment = abandonment;
   }
 
   public void addRoutes(AdminRouter router) {
     router.addRoute("GET", "/log-clusters", _ -> listLogClusters());
+    router.addRoute("POST", "/log-clusters/{name}/abandon", this::abandonLogCluster);
     router.addRoute(
         "POST",
         "/log-clusters",
@@ -104,6 +115,15 @@ public final class LogClusterApi {
             }));
     LOG.info("Registered log cluster {}", logCluster);
     return LogClusterView.of(logCluster, snapshots.get());
+  }
+
+  private LossReport abandonLogCluster(HttpRequest request) {
+    cluster.watchFeatures().requireFeature(Feature.EVACUATION, "abandoning a log cluster");
+    boolean isLossAccepted =
+        request.body().length > 0
+            && Json.parse(request.body(), AbandonRequest.class).acceptDataLoss();
+    return abandonment.abandonLogCluster(
+        request.pathParameter("name").toLowerCase(Locale.ROOT), isLossAccepted);
   }
 
   private HttpResponse retireLogCluster(String name) {

@@ -6,6 +6,7 @@ import dev.baton.common.Polling;
 import dev.baton.controller.cluster.Messages;
 import dev.baton.controller.switching.Preflight;
 import dev.baton.controller.switching.SwitchAction;
+import dev.baton.controller.switching.SwitchPlan;
 import dev.baton.controller.switching.SwitchRequest;
 import dev.baton.controller.switching.SwitchState;
 import dev.baton.controller.switching.SwitchStore;
@@ -56,8 +57,9 @@ public final class SwitchApi {
   }
 
   private HttpResponse startSwitch(SwitchRequest request) {
-    int totalCount = Futures.awaitResult(switches.validateRequest(request)).size();
-    List<HealthCheck> checks = preflight.runChecks(request.target());
+    SwitchPlan plan = Futures.awaitResult(switches.validateRequest(request));
+    int totalCount = switches.countDataPartitions(plan);
+    List<HealthCheck> checks = preflight.runChecks(plan);
     List<String> failures =
         checks.stream()
             .filter(check -> check.outcome() == HealthCheck.Outcome.FAILED)

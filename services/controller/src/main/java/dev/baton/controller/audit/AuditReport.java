@@ -19,7 +19,12 @@ import java.util.TreeSet;
  * @param pendingCount the pairs of a boundary and a consumer that has not committed it yet
  */
 public record AuditReport(
-    boolean consistent, long pendingCount, long mismatchCount, List<HandoffAudit> handoffs) {
+    boolean consistent,
+    long pendingCount,
+    long mismatchCount,
+    long evacuatedCount,
+    long abandonedCount,
+    List<HandoffAudit> handoffs) {
   /** Builds the report from linearizable reads, and blocks. */
   public static AuditReport readFrom(MetadataStore metadata) {
     // A boundary moves from its route to the archive, so this order cannot miss it.
@@ -47,6 +52,16 @@ public record AuditReport(
         handoffs.stream()
             .mapToLong(audit -> audit.countConsumers(HandoffAudit.State.PENDING))
             .sum();
-    return new AuditReport(mismatchCount == 0, pendingCount, mismatchCount, List.copyOf(handoffs));
+    return new AuditReport(
+        mismatchCount == 0,
+        pendingCount,
+        mismatchCount,
+        countEndings(handoffs, HandoffAudit.Ending.EVACUATED),
+        countEndings(handoffs, HandoffAudit.Ending.ABANDONED),
+        List.copyOf(handoffs));
+  }
+
+  private static long countEndings(Set<HandoffAudit> handoffs, HandoffAudit.Ending ending) {
+    return handoffs.stream().filter(audit -> audit.ending() == ending).count();
   }
 }

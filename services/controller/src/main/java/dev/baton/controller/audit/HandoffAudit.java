@@ -4,6 +4,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.PartitionProgress;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the log cluster of {@code epoch}
  * @param target the log cluster of {@code nextEpoch}
+ * @param reason why the epoch was evacuated
  * @param consumers omits those that started after the boundary
  */
 public record HandoffAudit(
@@ -28,7 +30,15 @@ public record HandoffAudit(
     String target,
     long sequence,
     String checksum,
+    @Nullable Ending ending,
+    @Nullable String reason,
     List<ConsumerResult> consumers) {
+  /** How an epoch ended other than by a marker or a fence. */
+  public enum Ending {
+    EVACUATED,
+    ABANDONED
+  }
+
   /**
    * How a consumer's boundary compares with the writer's. A pending consumer has not committed it
    * yet.
@@ -62,6 +72,10 @@ public record HandoffAudit(
                 successor.logCluster(),
                 end.sequence(),
                 HexFormat.of().toHexDigits(end.checksum()),
+                determineEnding(segment.state()),
+                segment.state() instanceof SegmentState.Evacuated evacuated
+                    ? evacuated.reason()
+                    : null,
                 consumers.stream()
                     .flatMap(
                         consumer -> compareBoundary(consumer, route.partition(), expected).stream())
@@ -73,6 +87,14 @@ public record HandoffAudit(
 
   public long countConsumers(State state) {
     return consumers.stream().filter(result -> result.state() == state).count();
+  }
+
+  private static @Nullable Ending determineEnding(SegmentState state) {
+    return switch (state) {
+      case SegmentState.Evacuated _ -> Ending.EVACUATED;
+      case SegmentState.Abandoned _ -> Ending.ABANDONED;
+      default -> null;
+    };
   }
 
   private static Optional<ConsumerResult> compareBoundary(

@@ -72,7 +72,8 @@ public final class OrphanCollector {
     }
   }
 
-  private static boolean isOrphan(SegmentId id, String logCluster, @Nullable Route route) {
+  /** Returns whether {@code route} will never list the segment {@code id} of {@code logCluster}. */
+  public static boolean isOrphan(SegmentId id, String logCluster, @Nullable Route route) {
     return route != null
         && id.epoch() < route.nextEpoch()
         && route.segments().stream()

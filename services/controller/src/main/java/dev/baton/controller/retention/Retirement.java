@@ -172,6 +172,8 @@ public final class Retirement {
                 .toArray(CompletableFuture<?>[]::new));
     Futures.awaitResult(Futures.collectAll(drops));
     // The cluster may be down already, so its data need not be gone.
-    Polling.waitUntil(DELETION_TIMEOUT_MS, deletions::isDone);
+    if (!state.snapshot().listFailedLogClusters().contains(name)) {
+      Polling.waitUntil(DELETION_TIMEOUT_MS, deletions::isDone);
+    }
   }
 }

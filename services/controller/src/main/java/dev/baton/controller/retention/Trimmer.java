@@ -6,7 +6,6 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
-import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -23,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +41,6 @@ public final class Trimmer {
   private static final Comparator<Checkpoint> BY_POSITION =
       Comparator.comparing(Checkpoint::position);
   private static final int MAX_SAMPLE_COUNT = 200;
-  private static final long LOST_CLUSTER_TIMEOUT_MS = 30_000;
 
   private final MetadataStore metadata;
   private final SegmentStores stores;
@@ -54,7 +51,7 @@ public final class Trimmer {
   private final List<Sample> samples = new ArrayList<>();
   private final Map<Integer, Position> trimmedPositions = new ConcurrentHashMap<>();
   private final Set<Integer> partitionsInProgress = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> failureTimesMs = new HashMap<>();
+
   private long nextWarningTimeMs = Long.MIN_VALUE;
 
   public Trimmer(
@@ -97,15 +94,13 @@ public final class Trimmer {
   public void trimLog() {
     RetentionState state = RetentionState.loadFrom(metadata, snapshots.get());
     Map<Integer, Checkpoint> starts = new HashMap<>(getExpiredPrefixes());
-    Set<String> lostClusters = updateLostClusters(state.snapshot());
+    // A new consumer need not start with a gap.
     state
         .snapshot()
         .routes()
         .forEach((partition, route) ->
             route
-                .findStartAfter(segment ->
-                    lostClusters.contains(segment.logCluster())
-                        || segment.state() instanceof SegmentState.Abandoned)
+                .findStartAfter(Segment::isAbandoned)
                 .ifPresent(
                     start -> starts.merge(partition, start, BinaryOperator.maxBy(BY_POSITION))));
     starts.replaceAll(state::limitToConsumers);
@@ -128,20 +123,6 @@ public final class Trimmer {
         });
   }
 
-  /**
-   * Returns the clusters that lose their minimum retention, because a new consumer would wait for
-   * them.
-   */
-  private Set<String> updateLostClusters(ClusterSnapshot snapshot) {
-    long nowMs = monotonicMs.getAsLong();
-    List<String> failed = snapshot.listFailedLogClusters();
-    failureTimesMs.keySet().retainAll(failed);
-    return failed.stream()
-        .filter(name ->
-            nowMs - failureTimesMs.computeIfAbsent(name, _ -> nowMs) >= LOST_CLUSTER_TIMEOUT_MS)
-        .collect(Collectors.toSet());
-  }
-
   private CompletableFuture<?> discardBelow(
       Route route, Position limit, List<ConsumerProgress> consumers) {
     Segment first = route.segments().getFirst();
@@ -153,7 +134,7 @@ public final class Trimmer {
     if (first.id().epoch() > limit.epoch()
         || limit.offset() == 0
         || first.copy() != null
-        || first.state() instanceof SegmentState.Abandoned
+        || first.isAbandoned()
         || limit.equals(trimmedPositions.get(route.partition()))) {
       return CompletableFuture.allOf();
     }

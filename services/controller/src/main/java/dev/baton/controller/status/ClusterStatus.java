@@ -65,6 +65,7 @@ public record ClusterStatus(
     List<String> problems =
         new ProblemList()
             .addAudit(audit)
+            .addBlockedPartitions(partitions, snapshot.listFailedLogClusters())
             .addPartitions(partitions, snapshot.settings())
             .addLogClusters(logClusters)
             .addNodes(nodes)

@@ -1,6 +1,7 @@
 package dev.baton.controller.status;
 
 import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.node.PartitionStatus;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagEventCount the confirmed events of its data partitions that it has not processed
  * @param stalenessMs that of its stalest running reader; users' consumers do not report it
+ * @param waitingFor by failed log cluster, the partitions that have left it and whose next events
+ *     only it has
  */
 public record ConsumerView(
     String id,
@@ -23,7 +27,8 @@ public record ConsumerView(
     String name,
     int partitionCount,
     long lagEventCount,
-    @Nullable Long stalenessMs) {
+    @Nullable Long stalenessMs,
+    Map<String, List<Integer>> waitingFor) {
   public static ConsumerView of(ConsumerProgress consumer, ClusterSnapshot snapshot) {
     String key = consumer.key();
     long lagEventCount = 0;
@@ -51,7 +56,26 @@ public record ConsumerView(
         consumer.name(),
         consumer.partitions().size(),
         lagEventCount,
-        stalenessesMs.isEmpty() ? null : Collections.max(stalenessesMs));
+        stalenessesMs.isEmpty() ? null : Collections.max(stalenessesMs),
+        findBlockedPartitions(consumer, snapshot));
+  }
+
+  private static Map<String, List<Integer>> findBlockedPartitions(
+      ConsumerProgress consumer, ClusterSnapshot snapshot) {
+    Map<String, List<Integer>> blocked = new TreeMap<>();
+    for (String failed : snapshot.listFailedLogClusters()) {
+      consumer
+          .partitions()
+          .forEach((partition, progress) -> {
+            Route route = snapshot.routes().get(partition);
+            if (route != null
+                && !route.currentSegment().logCluster().equals(failed)
+                && route.withoutPending().needsCluster(failed, progress.checkpoint().position())) {
+              blocked.computeIfAbsent(failed, _ -> new ArrayList<>()).add(partition);
+            }
+          });
+    }
+    return blocked;
   }
 
   /** Until then a reader's staleness is a sentinel, not a duration. */

@@ -59,6 +59,11 @@ public final class ControlMetrics {
     Function<ConsumerView, Tags> consumerTags = consumer -> Tags.of("consumer", consumer.id());
     setGauges("consumer.lag.events", status.consumers(), consumerTags, ConsumerView::lagEventCount);
     setGauges(
+        "consumer.blocked.partitions",
+        status.consumers(),
+        consumerTags,
+        consumer -> consumer.waitingFor().values().stream().mapToInt(List::size).sum());
+    setGauges(
         "consumer.staleness.seconds",
         status.consumers(),
         consumerTags,
@@ -70,6 +75,11 @@ public final class ControlMetrics {
         status.logClusters(),
         logClusterTags,
         LogClusterView::partitionCount);
+    setGauges(
+        "log.cluster.evacuated.partitions",
+        status.logClusters(),
+        logClusterTags,
+        logCluster -> logCluster.retired() ? 0 : logCluster.evacuatedCount());
     setGauges(
         "log.cluster.failed.checks",
         status.logClusters(),

@@ -10,6 +10,8 @@ import java.util.List;
  * secrets.
  *
  * @param partitionCount the data partitions that are written to it
+ * @param fallback whether partitions may be evacuated to it
+ * @param evacuatedCount the data partitions whose latest move was an evacuation from it
  */
 public record LogClusterView(
     String name,
@@ -17,7 +19,9 @@ public record LogClusterView(
     String address,
     List<String> clientPropertyNames,
     boolean retired,
+    boolean fallback,
     long partitionCount,
+    long evacuatedCount,
     List<HealthCheck> checks) {
   public static LogClusterView of(LogCluster logCluster, ClusterSnapshot snapshot) {
     String name = logCluster.name();
@@ -27,10 +31,15 @@ public record LogClusterView(
         logCluster.address(),
         logCluster.clientProperties().keySet().stream().sorted().toList(),
         logCluster.retired(),
+        logCluster.acceptsEvacuations(),
         snapshot.routes().values().stream()
             .filter(route ->
                 snapshot.isDataPartition(route.partition())
                     && route.currentSegment().logCluster().equals(name))
+            .count(),
+        snapshot.routes().headMap(snapshot.settings().partitionCount()).values().stream()
+            .flatMap(route -> route.findEvacuation().stream())
+            .filter(departure -> departure.logCluster().equals(name))
             .count(),
         logCluster.retired()
             ? List.of()

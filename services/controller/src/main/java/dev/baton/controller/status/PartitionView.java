@@ -1,6 +1,7 @@
 package dev.baton.controller.status;
 
 import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.metadata.registry.Placement;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the number of confirmed events
  * @param ackLatencyMs the longest wait of a batch in the last two seconds
  * @param stalenessMs that of the freshest replica
+ * @param evacuatedFrom the log cluster whose failure caused its latest move
  */
 public record PartitionView(
     int partition,
@@ -28,7 +30,9 @@ public record PartitionView(
     @Nullable Long sequence,
     @Nullable Long ackLatencyMs,
     @Nullable Long stalenessMs,
-    int freshReplicaCount) {
+    int freshReplicaCount,
+    @Nullable String evacuatedFrom,
+    @Nullable String evacuationReason) {
   /** Where a partition is in a handoff. */
   public enum Phase {
     STEADY,
@@ -66,7 +70,9 @@ public record PartitionView(
         (int)
             stalenessesMs.stream()
                 .filter(stalenessMs -> stalenessMs <= ClusterSnapshot.FRESHNESS_BOUND_MS)
-                .count());
+                .count(),
+        route.findEvacuation().map(Departure::logCluster).orElse(null),
+        route.findEvacuation().map(Departure::evacuationReason).orElse(null));
   }
 
   private static Phase determinePhase(Route route, ClusterSnapshot snapshot) {

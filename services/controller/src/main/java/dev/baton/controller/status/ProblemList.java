@@ -54,6 +54,26 @@ final class ProblemList {
     return this;
   }
 
+  /** Adds the partitions that cannot leave one of {@code failedClusters} by themselves. */
+  ProblemList addBlockedPartitions(List<PartitionView> partitions, List<String> failedClusters) {
+    for (String logCluster : failedClusters) {
+      List<Integer> blocked =
+          partitions.stream()
+              .filter(view ->
+                  view.phase() == PartitionView.Phase.NO_WRITER
+                      && view.logCluster().equals(logCluster))
+              .map(PartitionView::partition)
+              .toList();
+      if (!blocked.isEmpty()) {
+        problems.add(
+            "log cluster %s blocks %s; %s"
+                .formatted(
+                    logCluster, Messages.describePartitions(blocked), describeRemedy(logCluster)));
+      }
+    }
+    return this;
+  }
+
   ProblemList addLogClusters(List<LogClusterView> logClusters) {
     for (LogClusterView logCluster : logClusters) {
       logCluster.checks().stream()
@@ -93,6 +113,16 @@ final class ProblemList {
 
   ProblemList addConsumers(List<ConsumerView> consumers, Predicate<String> isInactive) {
     for (ConsumerView consumer : consumers) {
+      consumer
+          .waitingFor()
+          .forEach((logCluster, partitions) ->
+              problems.add(
+                  "consumer %s waits for log cluster %s on %s; %s"
+                      .formatted(
+                          consumer.id(),
+                          logCluster,
+                          Messages.describePartitions(partitions),
+                          describeRemedy(logCluster))));
       if (consumer.stalenessMs() != null
           && consumer.stalenessMs() > ClusterSnapshot.FRESHNESS_BOUND_MS) {
         problems.add(
@@ -130,5 +160,9 @@ final class ProblemList {
     if (!matching.isEmpty()) {
       problems.add(prefix + " " + Messages.describePartitions(matching));
     }
+  }
+
+  private static String describeRemedy(String logCluster) {
+    return "restore it, or run baton log-cluster abandon " + logCluster;
   }
 }

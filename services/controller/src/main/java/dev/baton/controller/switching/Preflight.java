@@ -14,10 +14,12 @@ import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.CapacityTrial;
 import dev.baton.metadata.registry.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -32,23 +34,54 @@ public final class Preflight {
 
   private final SegmentStores stores;
   private final Supplier<ClusterSnapshot> snapshots;
+  private final CapacityCheck capacity;
 
-  public Preflight(SegmentStores stores, Supplier<ClusterSnapshot> snapshots) {
+  public Preflight(
+      SegmentStores stores, Supplier<ClusterSnapshot> snapshots, CapacityCheck capacity) {
     this.stores = stores;
     this.snapshots = snapshots;
+    this.capacity = capacity;
   }
 
-  /**
-   * Returns the findings about {@code target}. The trial load runs only if no other check failed.
-   */
-  public List<HealthCheck> runChecks(String target) {
+  /** Returns the findings about {@code plan}. Each trial runs only if no earlier check failed. */
+  public List<HealthCheck> runChecks(SwitchPlan plan) {
+    String target = plan.target();
+    List<CompletableFuture<HealthCheck>> sourceChecks =
+        plan.sources().values().stream().distinct().map(this::checkSource).toList();
     List<HealthCheck> checks =
         new ArrayList<>(Futures.awaitResult(LogClusterMonitor.checkHealth(stores, target)));
-    if (checks.stream().noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED)) {
+    if (findFailure(checks).isEmpty()) {
       checks.add(runTrialLoad(Futures.awaitResult(stores.getStore(target))));
     }
+    if (findFailure(checks).isEmpty()) {
+      checks.add(
+          capacity.runCheck(
+              new CapacityTrial(target, List.copyOf(plan.sources().keySet())), snapshots.get()));
+    }
+    checks.addAll(Futures.awaitResult(Futures.collectAll(sourceChecks)));
     checks.add(checkNodes());
     return checks;
+  }
+
+  private static Optional<HealthCheck> findFailure(List<HealthCheck> checks) {
+    return checks.stream()
+        .filter(check -> check.outcome() == HealthCheck.Outcome.FAILED)
+        .findFirst();
+  }
+
+  /** A failed source is only a warning, because it is a reason to leave. */
+  private CompletableFuture<HealthCheck> checkSource(String source) {
+    return LogClusterMonitor.checkHealth(stores, source)
+        .thenApply(checks ->
+            findFailure(checks)
+                .map(failed ->
+                    new HealthCheck(
+                        "source",
+                        HealthCheck.Outcome.WARNING,
+                        "%s fails check \"%s\": %s"
+                            .formatted(source, failed.name(), failed.detail()),
+                        "A handoff and a rollback need it. Running writers evacuate it by themselves; for other partitions, restore it or see \"baton log-cluster abandon\"."))
+                .orElse(HealthCheck.passed("source", source + " fails no check")));
   }
 
   private HealthCheck checkNodes() {

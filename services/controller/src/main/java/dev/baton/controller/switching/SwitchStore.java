@@ -37,13 +37,17 @@ public final class SwitchStore {
     this.loop = loop;
   }
 
-  /** Fails as {@link #startSwitch} would, or returns the data partitions that it would move. */
-  public CompletableFuture<List<Integer>> validateRequest(SwitchRequest request) {
+  /** Fails as {@link #startSwitch} would, or returns its plan. */
+  public CompletableFuture<SwitchPlan> validateRequest(SwitchRequest request) {
     return SwitchHistory.readFrom(metadata)
         .thenCompose(history ->
             checkDestinations(Set.of(request.target()))
                 .thenCompose(_ -> planSwitch(history.value(), request)))
-        .thenApply(updated -> updated.switches().getLast().plan().listDataPartitions(settings));
+        .thenApply(updated -> updated.switches().getLast().plan());
+  }
+
+  public int countDataPartitions(SwitchPlan plan) {
+    return plan.listDataPartitions(settings).size();
   }
 
   /** Stores a new running switch, and returns its ID. */

@@ -238,13 +238,12 @@ class RetentionTest {
   }
 
   @Test
-  void newConsumerStartsAfterAClusterThatStaysDead() {
+  void evacuatedClusterKeepsItsMinimumRetentionUntilItIsRetired() {
     evacuateAllPartitions();
     trimmer.trimLog();
     assertThat(cluster.getEntry(Tables.ROUTES, 0).segments()).hasSize(2);
 
-    loop.advanceTime(30_000);
-    trimmer.trimLog();
+    assertThat(retirement.retireLogCluster("blue")).isEmpty();
     assertThat(user.registerPartitions(PARTITIONS).join().partitions().get(0).checkpoint())
         .isEqualTo(createCheckpoint(2, 0));
     assertThat(cluster.getEntry(Tables.ROUTES, 0).findEvacuation()).isPresent();

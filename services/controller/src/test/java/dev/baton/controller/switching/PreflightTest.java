@@ -2,23 +2,36 @@ package dev.baton.controller.switching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.FeatureGate;
+import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
 import dev.baton.controller.FakeCluster;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.CapacityTrial;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PreflightTest {
+  private static final SwitchPlan PLAN =
+      new SwitchPlan("green", new TreeMap<>(Map.of(0, "blue")), 1, 0);
+
   private final FakeCluster cluster = new FakeCluster(1).createPartitions();
-  private final Preflight preflight = new Preflight(cluster.getStores(), cluster::takeSnapshot);
 
   @Test
   void trialLoadLeavesNoSegmentAndADeadNodeIsOnlyAWarning() {
     cluster.setSilence("query-1", 10_000);
-    assertThat(preflight.runChecks("green"))
+    assertThat(runChecks(cluster.getStores(), 10_000_000))
         .extracting(check -> check.name() + " " + check.outcome())
-        .containsExactly("zones PASSED", "trial_load PASSED", "nodes WARNING");
+        .containsExactly(
+            "zones PASSED",
+            "trial_load PASSED",
+            "capacity PASSED",
+            "source PASSED",
+            "nodes WARNING");
     assertThat(cluster.getStore("green").listSegments().join()).isEmpty();
   }
 
@@ -26,10 +39,31 @@ class PreflightTest {
   void unreachableTargetFailsWithARemedy() {
     SegmentStores stores =
         _ -> CompletableFuture.failedFuture(new UnavailableException("connection refused"));
-    HealthCheck check = new Preflight(stores, cluster::takeSnapshot).runChecks("green").getFirst();
+    HealthCheck check = runChecks(stores, 0).getFirst();
     assertThat(check)
         .returns(HealthCheck.Outcome.FAILED, HealthCheck::outcome)
         .returns("connection refused", HealthCheck::detail);
     assertThat(check.remedy()).contains("Start the servers of green");
+  }
+
+  @Test
+  void undersizedTargetFailsAndAFailedSourceIsAWarning() {
+    cluster.failLogCluster("blue");
+
+    assertThat(runChecks(cluster.getStores(), 1_000_000))
+        .extracting(check -> check.outcome() + " " + check.detail())
+        .contains(
+            "FAILED carried 1.0 of the present 10.0 MB/s, from 1 of 1 ingest nodes",
+            "WARNING blue fails check \"reachability\": blue is down");
+  }
+
+  private List<HealthCheck> runChecks(SegmentStores stores, long confirmedBytesPerSecond) {
+    byte[] reply = Json.toBytes(new CapacityTrial.Result(10_000_000, confirmedBytesPerSecond));
+    return new Preflight(
+            stores,
+            cluster::takeSnapshot,
+            new CapacityCheck(
+                FakeCluster.createRpcClient((_, _) -> reply), FeatureGate.ALL_ENABLED))
+        .runChecks(PLAN);
   }
 }

@@ -11,6 +11,7 @@ import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.jobs.worker.PartitionWorker;
+import dev.baton.log.LogMismatchException;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -49,6 +50,7 @@ public final class JobNode implements Service {
   private final JobContext context;
   private final EventLoop loop;
   private final JobRegistrations registrations;
+  private final GapRecovery gapRecovery;
   private @Nullable Session session;
   private boolean isClosed;
   private volatile List<PartitionWorker> workers = List.of();
@@ -62,6 +64,7 @@ public final class JobNode implements Service {
     this.context = context;
     loop = context.loop();
     registrations = new JobRegistrations(context.metadata(), context.settings());
+    gapRecovery = new GapRecovery(context);
     loop.execute(this::startSession);
   }
 
@@ -215,7 +218,11 @@ public final class JobNode implements Service {
       loop.onCompletion(
           cursor.readNext(),
           result -> {
-            if (equals(session)) {
+            if (equals(session) && result.gap() != null && follower.isRecovered()) {
+              gapRecovery.saveState(follower);
+              restartSession(
+                  new LogMismatchException("records " + result.gap() + " were abandoned"));
+            } else if (equals(session)) {
               follower.applyRead(result, loop.monotonicMs());
               updateFreshness(follower.freshAsOfMs());
               readNext();
@@ -235,6 +242,7 @@ public final class JobNode implements Service {
           reportStep.runIfDue(CHECK_INTERVAL_MS);
           workers = pool.listWorkers();
         }
+        gapRecovery.runDueSteps(follower);
         loop.schedule(POLL_INTERVAL_MS, this::runDueSteps);
       }
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,9 @@ final class StateFollower {
 
   private final NavigableMap<Long, Watermark> horizonsByReadTimeMs = new TreeMap<>();
   private final NavigableMap<Position, CompletableFuture<Void>> awaitedPositions = new TreeMap<>();
-  private final long startSequence;
+  private long startSequence;
+  private boolean isAfterGap;
+  private boolean hasReachedTail;
   private FragmentAssembler assembler = new FragmentAssembler();
   private @Nullable JobState state;
   private PartitionProgress progress;
@@ -59,6 +62,13 @@ final class StateFollower {
 
   JobState state() {
     return requireNonNull(state);
+  }
+
+  /** Returns the end of a gap after which the log has no snapshot. */
+  OptionalLong findUnrecoveredGap() {
+    return isAfterGap && hasReachedTail && state == null
+        ? OptionalLong.of(startSequence)
+        : OptionalLong.empty();
   }
 
   PartitionProgress progress() {
@@ -90,6 +100,10 @@ final class StateFollower {
   }
 
   void applyRead(ReadResult result, long nowMs) {
+    if (result.gap() != null) {
+      discardState(result.checkpoint().sequence());
+    }
+    hasReachedTail = result.freshAsOfMs() != ReadResult.NEVER_FRESH;
     for (LoggedBatch batch : result.batches()) {
       if (state == null) {
         recoverFrom(batch);
@@ -113,6 +127,15 @@ final class StateFollower {
     while (awaitedPositions.lowerKey(result.checkpoint().position()) != null) {
       awaitedPositions.sequencedValues().removeFirst().complete(null);
     }
+  }
+
+  /** Nodes reach a gap from different records, so all continue from the first snapshot after it. */
+  private void discardState(long gapEndSequence) {
+    state = null;
+    assembler = new FragmentAssembler();
+    bufferedBatches.clear();
+    startSequence = gapEndSequence;
+    isAfterGap = true;
   }
 
   private void recoverFrom(LoggedBatch batch) {

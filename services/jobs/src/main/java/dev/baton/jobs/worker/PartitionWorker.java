@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Folds the events of one data partition into commits, of which at most one is outstanding. When
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * methods are thread-safe; the rest is confined to {@code loop}.
  */
 public final class PartitionWorker implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionWorker.class);
+
   /** A worker that is fresher than this does not read: fewer and larger reads cost less CPU. */
   private static final long READ_INTERVAL_MS = 500;
 
@@ -210,6 +214,12 @@ public final class PartitionWorker implements Service {
   }
 
   private void applyRead(PartitionCursor source, ReadResult result) {
+    if (result.gap() != null) {
+      LOG.warn(
+          "Sequences {} of partition {} were abandoned, and are not counted",
+          result.gap(),
+          partition);
+    }
     List<LoggedBatch> added;
     try {
       added = addBatches(result.batches());

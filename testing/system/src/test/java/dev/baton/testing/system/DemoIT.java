@@ -25,6 +25,7 @@ class DemoIT {
     assertThat(demo.output())
         .contains(
             partitionCount + "/" + partitionCount + " on green",
+            "Every partition has evacuated green",
             "PASS  promise 1",
             "PASS  promise 2",
             "PASS  promise 5: both jobs and the consumer");

@@ -1,0 +1,29 @@
+package dev.baton.logclient.protocol;
+
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.write.Abandonment;
+import dev.baton.transport.rpc.RpcMethod;
+
+/** The calls by which a controller continues the partitions of a lost log cluster. */
+public final class AbandonMethods {
+  /** Asks an ingest node what it knows of a route's current segment. */
+  public static final RpcMethod<SegmentId, SegmentKnowledge> INSPECT =
+      RpcMethod.ofJson("writer.inspect", SegmentId.class, SegmentKnowledge.class);
+
+  /**
+   * Replies with the new epoch. A node that knows the segment's end evacuates it instead, and loses
+   * nothing.
+   */
+  public static final RpcMethod<Abandonment, Integer> ABANDON =
+      RpcMethod.ofJson("writer.abandon", Abandonment.class, Integer.class);
+
+  /**
+   * What one node knows of a segment.
+   *
+   * @param confirmedSequence all events below it were confirmed
+   * @param knowsEnd whether this process wrote the segment, so that no later event was confirmed
+   */
+  public record SegmentKnowledge(long confirmedSequence, boolean knowsEnd) {}
+
+  private AbandonMethods() {}
+}

@@ -1,0 +1,61 @@
+package dev.baton.log.write;
+
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.state.PartitionState;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator's decision to continue a partition whose current segment was lost with its writer.
+ *
+ * @param survivingSequence the end of the furthest replica
+ * @param resumeSequence above every sequence that the lost segment may hold
+ */
+public record Abandonment(
+    SegmentId segment, long survivingSequence, long resumeSequence, String destination) {
+  /** The route's new current segment, and the state from which its writer starts. */
+  public record Result(OpenSegment segment, PartitionState state) {}
+
+  /**
+   * Makes one attempt, on the context's loop. {@code standbyState} provides batch IDs, and is not
+   * changed.
+   */
+  public CompletableFuture<Result> replaceSegment(
+      WriterContext context, PartitionState standbyState) {
+    CompletableFuture<PartitionState> resumed = new CompletableFuture<>();
+    return SegmentReplacement.replaceSegment(
+            context,
+            segment,
+            destination,
+            epoch -> {
+              resumed.complete(
+                  standbyState.copyAcrossGap(survivingSequence, createEnd(segment), epoch));
+              return new SegmentReplacement(resumed.resultNow().stamp(), this::addSuccessor);
+            })
+        .thenApply(next -> new Result(next, resumed.resultNow()));
+  }
+
+  /** A lost marker may have let readers into a pending successor, so that gets a gap too. */
+  private Route addSuccessor(Route route, Segment next) {
+    Route begun =
+        route
+            .pendingSegment()
+            .map(pending -> abandonCurrent(route, pending.withState(new SegmentState.Open())))
+            .orElse(route);
+    return abandonCurrent(begun, next);
+  }
+
+  private Route abandonCurrent(Route route, Segment next) {
+    return route.withSuccessor(
+        new SegmentState.Abandoned(createEnd(route.currentSegment().id())), next);
+  }
+
+  private Checkpoint createEnd(SegmentId id) {
+    return new Checkpoint(
+        new Position(id.epoch(), Long.MAX_VALUE), resumeSequence, segment.nonce());
+  }
+}

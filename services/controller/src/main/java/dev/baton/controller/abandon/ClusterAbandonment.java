@@ -1,0 +1,198 @@
+package dev.baton.controller.abandon;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.common.BatonException;
+import dev.baton.common.ConflictException;
+import dev.baton.common.ErrorCode;
+import dev.baton.common.Futures;
+import dev.baton.common.Versioned;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.controller.retention.OrphanCollector;
+import dev.baton.log.route.Departure;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.Availability;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.log.write.Abandonment;
+import dev.baton.logclient.protocol.AbandonMethods;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.rpc.RpcClient;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets partitions and readers that wait for a lost log cluster continue, with a gap. Stateless,
+ * blocking, usable on any controller, and safe to repeat after a failure.
+ */
+public final class ClusterAbandonment {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterAbandonment.class);
+  private static final long COMMAND_TIMEOUT_MS = 15_000;
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+
+  private final MetadataStore metadata;
+  private final RpcClient rpc;
+  private final SegmentStores stores;
+  private final Supplier<ClusterSnapshot> snapshots;
+
+  public ClusterAbandonment(
+      MetadataStore metadata,
+      RpcClient rpc,
+      SegmentStores stores,
+      Supplier<ClusterSnapshot> snapshots) {
+    this.metadata = metadata;
+    this.rpc = rpc;
+    this.stores = stores;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Reports what the log cluster {@code name} has lost, and continues without that if {@code
+   * isLossAccepted}.
+   */
+  public LossReport abandonLogCluster(String name, boolean isLossAccepted) {
+    ClusterSnapshot snapshot = snapshots.get();
+    if (!snapshot.logClusters().containsKey(name)) {
+      throw new BatonException(
+          ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
+    }
+    DamageSurvey survey =
+        new DamageSurvey(
+            name,
+            snapshot,
+            Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS)),
+            new SegmentProbe(stores),
+            rpc);
+    List<PartitionDamage> damages =
+        awaitAll(
+                Futures.awaitResult(MetadataReads.readRoutes(metadata)).values().stream()
+                    .map(route -> survey.followMarker(route).thenCompose(survey::surveyPartition)))
+            .stream()
+            .filter(damage -> !damage.lostIds().isEmpty())
+            .toList();
+    LossReport report =
+        new LossReport(
+            name,
+            isLossAccepted,
+            damages.stream()
+                .filter(PartitionDamage::isCurrentSegmentLost)
+                .map(PartitionDamage::describeLostEnd)
+                .toList(),
+            damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
+    if (isLossAccepted) {
+      LOG.warn("Abandoning log cluster {}: {}", name, report);
+      continuePartitions(name, damages, snapshot);
+      discardUnusedSegments(
+          name,
+          damages.stream()
+              .flatMap(damage -> damage.lostIds().stream())
+              .collect(Collectors.toSet()));
+    }
+    return report;
+  }
+
+  private void continuePartitions(
+      String name, List<PartitionDamage> damages, ClusterSnapshot snapshot) {
+    List<PartitionDamage> stopped =
+        damages.stream().filter(PartitionDamage::isCurrentSegmentLost).toList();
+    List<String> destinations = listDestinations(name, snapshot);
+    if (destinations.isEmpty() && !stopped.isEmpty()) {
+      throw new ConflictException(
+          "no log cluster can take the partitions; register one, or start the servers of \""
+              + name
+              + "\" on new disks");
+    }
+    awaitAll(damages.stream().map(this::updateRoute));
+    awaitAll(stopped.stream().map(damage -> sendCommand(damage, destinations, snapshot)));
+  }
+
+  /** The abandoned cluster comes last; it may have new disks. */
+  private List<String> listDestinations(String name, ClusterSnapshot snapshot) {
+    return snapshot.logClusters().values().stream()
+        .map(Versioned::value)
+        .filter(candidate -> candidate.acceptsEvacuations() || candidate.name().equals(name))
+        .map(LogCluster::name)
+        .filter(candidate ->
+            SegmentProbe.limitDuration(
+                    stores
+                        .getStore(candidate)
+                        .thenCompose(store -> store.probeServers(PROBE_TIMEOUT_MS)))
+                .join()
+                .filter(availability -> availability != Availability.NO_QUORUM)
+                .isPresent())
+        .sorted(Comparator.comparing(name::equals))
+        .toList();
+  }
+
+  /** Records a handoff that the survey found complete, and the loss of ended segments. */
+  private CompletableFuture<Versioned<Route>> updateRoute(PartitionDamage damage) {
+    Route surveyed = damage.route();
+    return metadata.updateEntry(
+        Tables.ROUTES,
+        Table.formatKey(surveyed.partition()),
+        stored -> {
+          Route route = stored.orElseThrow();
+          if (route.hasPending(surveyed.currentSegment().id())) {
+            Segment sealed = surveyed.findSegment(route.currentSegment().id()).orElseThrow();
+            route = route.withSuccessor(requireNonNull(sealed.end()), surveyed.currentSegment());
+          }
+          return damage.abandonEndedSegments(route);
+        });
+  }
+
+  private CompletableFuture<Integer> sendCommand(
+      PartitionDamage damage, List<String> destinations, ClusterSnapshot snapshot) {
+    LossReport.PartitionLoss loss = damage.describeLostEnd();
+    String destination =
+        Optional.ofNullable(damage.route().departure())
+            .map(Departure::logCluster)
+            .filter(destinations::contains)
+            .orElse(destinations.getFirst());
+    return rpc.call(
+        requireNonNull(snapshot.nodes().get(damage.selectNode())).info().rpcEndpoint(),
+        AbandonMethods.ABANDON,
+        new Abandonment(
+            damage.route().currentSegment().id(),
+            loss.survivingSequence(),
+            loss.resumeSequence(),
+            destination),
+        COMMAND_TIMEOUT_MS);
+  }
+
+  /** Servers on new disks stay unready for as long as a segment that they cannot repair exists. */
+  private void discardUnusedSegments(String name, Set<SegmentId> lostIds) {
+    List<SegmentId> listing =
+        SegmentProbe.limitDuration(stores.getStore(name).thenCompose(SegmentStore::listSegments))
+            .join()
+            .orElse(List.of());
+    Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
+    awaitAll(
+        listing.stream()
+            .filter(id ->
+                id.partition() < 0
+                    || OrphanCollector.isOrphan(id, name, routes.get(id.partition()))
+                    || lostIds.contains(id))
+            .map(id ->
+                SegmentProbe.limitDuration(
+                    stores.getStore(name).thenCompose(store -> store.discardSegment(id)))));
+  }
+
+  private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> calls) {
+    return Futures.awaitResult(Futures.collectAll(calls.toList()));
+  }
+}

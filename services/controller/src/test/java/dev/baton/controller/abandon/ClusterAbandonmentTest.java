@@ -1,0 +1,123 @@
+package dev.baton.controller.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.Json;
+import dev.baton.controller.FakeCluster;
+import dev.baton.controller.abandon.LossReport.ConsumerLoss;
+import dev.baton.controller.abandon.LossReport.PartitionLoss;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.write.Abandonment;
+import dev.baton.logclient.protocol.AbandonMethods;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the controller reports and commands for data partition 0. */
+class ClusterAbandonmentTest {
+  private final FakeCluster cluster = new FakeCluster(1).createPartitions();
+  private final List<Abandonment> commands = new CopyOnWriteArrayList<>();
+  private final ClusterAbandonment abandonment =
+      new ClusterAbandonment(
+          cluster.metadata,
+          FakeCluster.createRpcClient((_, request) -> answerRequest(request)),
+          cluster.getStores(),
+          cluster::takeSnapshot);
+  private boolean isWriterAlive;
+
+  @BeforeEach
+  void commitProgress() {
+    commitOffset(ConsumerProgress.Kind.REPLICA, "query-1", 90);
+    commitOffset(ConsumerProgress.Kind.REPLICA, "query-2", 80);
+    commitOffset(ConsumerProgress.Kind.USER, "export", 30);
+  }
+
+  @Test
+  void reportsTheLossAndActsOnlyOnceItIsAccepted() {
+    cluster.failLogCluster("blue");
+
+    LossReport report = abandonment.abandonLogCluster("blue", false);
+    assertThat(report.partitions()).contains(new PartitionLoss(0, false, true, 90, 5, 1_000_095));
+    assertThat(report.consumers())
+        .containsExactly(
+            new ConsumerLoss("replica:query-1", 0, 90, 5),
+            new ConsumerLoss("replica:query-2", 0, 80, 15),
+            new ConsumerLoss("user:export", 0, 30, 65));
+    assertThat(commands).isEmpty();
+
+    assertThat(abandonment.abandonLogCluster("blue", true).abandoned()).isTrue();
+    assertThat(commands).contains(new Abandonment(new SegmentId(0, 1, 7), 90, 1_000_095, "green"));
+  }
+
+  @Test
+  void clusterThatServesItsSegmentsLosesNothing() {
+    cluster.evacuatePartition(0, "green");
+
+    assertThat(abandonment.abandonLogCluster("blue", true))
+        .isEqualTo(new LossReport("blue", true, List.of(), List.of()));
+    assertThat(commands).isEmpty();
+    assertThat(cluster.getStore("blue").listSegments().join()).hasSize(2);
+  }
+
+  @Test
+  void liveWriterLosesNothing() {
+    isWriterAlive = true;
+    cluster.failLogCluster("blue");
+
+    assertThat(abandonment.abandonLogCluster("blue", false).partitions())
+        .contains(new PartitionLoss(0, false, false, 95, 0, 95));
+  }
+
+  @Test
+  void laggingConsumerLosesOnlyWhatPrecedesTheCopy() {
+    cluster.evacuatePartition(0, "green");
+    Route route = cluster.getEntry(Tables.ROUTES, 0);
+    SegmentCopy copy =
+        new SegmentCopy(
+            new SegmentId(0, 1, 9), "green", FakeCluster.createCheckpoint(1, 50), List.of());
+    cluster.putEntry(
+        Tables.ROUTES, 0, route.withSegment(route.segments().getFirst().withCopy(copy)));
+    cluster.failLogCluster("blue");
+
+    assertThat(abandonment.abandonLogCluster("blue", true).consumers())
+        .containsExactly(new ConsumerLoss("user:export", 0, 30, 20));
+    assertThat(cluster.getEntry(Tables.ROUTES, 0).segments().getFirst())
+        .returns(true, Segment::isAbandoned)
+        .returns(copy, Segment::copy);
+  }
+
+  @Test
+  void refusesWithoutADestination() {
+    cluster.failLogCluster("blue");
+    cluster.failLogCluster("green");
+
+    assertThatThrownBy(() -> abandonment.abandonLogCluster("blue", true))
+        .hasMessageContaining("no log cluster can take the partitions");
+  }
+
+  private byte[] answerRequest(Object request) {
+    if (request instanceof Abandonment command) {
+      commands.add(command);
+      return Json.toBytes(2);
+    }
+    return Json.toBytes(new AbandonMethods.SegmentKnowledge(95, isWriterAlive));
+  }
+
+  private void commitOffset(ConsumerProgress.Kind kind, String name, long offset) {
+    ConsumerProgress progress =
+        new ConsumerProgress(
+            kind,
+            name,
+            Map.of(0, new PartitionProgress(FakeCluster.createCheckpoint(1, offset), List.of())));
+    cluster.putEntry(Tables.CONSUMERS, progress.key(), progress);
+  }
+}

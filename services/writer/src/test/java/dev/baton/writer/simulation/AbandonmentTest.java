@@ -1,0 +1,95 @@
+package dev.baton.writer.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
+import dev.baton.log.SequenceRange;
+import dev.baton.log.simulation.SimulatedLogCluster.Fault;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.log.write.Abandonment;
+import dev.baton.logclient.protocol.AbandonMethods;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Continuing a partition whose writer was lost with its log cluster. */
+class AbandonmentTest {
+  private static final long RESUME_SEQUENCE = 1_000;
+
+  @Test
+  void readersGetAGapAndOnlyALostBatchIsStoredAgain() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+          PartitionedLog log = cluster.startNode("client").log();
+          appendBatch(simulation, log, 1);
+          Checkpoint surviving =
+              readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+          appendBatch(simulation, log, 2);
+          cluster.getLogCluster("blue").setFault(Fault.DEAD);
+          cluster.getNode("ingest-0").process().crash();
+          simulation.advanceTime(20_000);
+          assertThat(cluster.getCurrentSegment(0).id().epoch()).isEqualTo(1);
+
+          cluster
+              .rpc()
+              .createClient(cluster.getNode("client").process())
+              .call(
+                  SimulatedCluster.toEndpoint("ingest-1"),
+                  AbandonMethods.ABANDON,
+                  new Abandonment(cluster.getCurrentSegment(0).id(), 1, RESUME_SEQUENCE, "green"),
+                  5_000);
+          assertThat(
+                  simulation.advanceUntil(
+                      5_000, () -> cluster.getCurrentSegment(0).id().epoch() > 1))
+              .isTrue();
+          simulation.advanceTime(1_000);
+          if (simulation.drawBoolean(0.5)) {
+            cluster.getNode("ingest-1").process().crash();
+          }
+          List.of(1, 2, 3).forEach(number -> appendBatch(simulation, log, number));
+
+          for (Checkpoint from : List.of(Checkpoint.START, surviving)) {
+            List<ReadResult> results = readUntil(simulation, log, from, RESUME_SEQUENCE + 2);
+            assertThat(results.stream().map(ReadResult::gap).filter(Objects::nonNull))
+                .containsExactly(new SequenceRange(from.sequence(), RESUME_SEQUENCE));
+            assertThat(results)
+                .flatMap(ReadResult::batches)
+                .map(logged -> logged.batch().id().low())
+                .containsExactly(2L, 3L);
+          }
+        });
+  }
+
+  private static void appendBatch(Simulation simulation, PartitionedLog log, int number) {
+    CompletableFuture<Position> ack =
+        log.appendBatch(0, new Batch(new BatchId(7, number), 1, 1, new byte[10]), 10_000);
+    simulation.advanceUntil(10_000, ack::isDone);
+    assertThat(ack).isCompleted();
+    simulation.advanceTime(500);
+  }
+
+  private static List<ReadResult> readUntil(
+      Simulation simulation, PartitionedLog log, Checkpoint from, long sequence) {
+    List<ReadResult> results = new ArrayList<>();
+    try (PartitionCursor cursor = log.openCursor(0, from)) {
+      do {
+        CompletableFuture<ReadResult> read = cursor.readNext();
+        simulation.advanceUntil(5_000, read::isDone);
+        results.add(read.resultNow());
+        assertThat(results).hasSizeLessThan(100);
+      } while (results.getLast().checkpoint().sequence() < sequence);
+    }
+    return results;
+  }
+}
