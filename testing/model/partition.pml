@@ -9,6 +9,11 @@
  * any time, whether or not its cluster has failed.
  *
  * Each BROKEN_ macro removes one safeguard; testing/model/check requires a violation for each.
+ *
+ * The largest value of every bound at once needs over 16 GB, so the check runs these combinations:
+ * BOUNDS: -DWRITER_COUNT=2 -DEVACUATION_COUNT=2
+ * BOUNDS: -DEVACUATION_COUNT=0
+ * BOUNDS: -DHANDOFF_COUNT=1
  */
 
 #ifndef WRITER_COUNT
