@@ -129,7 +129,6 @@ class SwitchOperationsIT {
             .connectUrl(CLUSTER.client().file().getNode("ingest-1").url(), unmoved.ingestKey());
     CheckedLoad load = CLUSTER.startLoad();
     String id = admin.startSlowSwitch("green");
-    load.beginOutage();
     nodes.killNodes(nodes.listLogCluster("green"));
     admin.waitForSwitch(
         id,
@@ -137,9 +136,25 @@ class SwitchOperationsIT {
         status -> {
           // This client does not retry, so any refusal fails the test.
           ingest.post("/1/batch/test", List.of(Map.of("data", Map.of("number", 1))));
-          return status.path("reason").asText().contains("target green fails check");
+          return status.path("pause").asText().equals("cluster_failure");
         });
     assertThat(admin.getSwitch(id).required("state").asText()).isEqualTo("paused");
+    load.waitForAcks();
+    Conditions.waitUntil(
+        "every controller has noticed",
+        Duration.ofMinutes(1),
+        () ->
+            CLUSTER.client().file().getUrls(ClusterFile.CONTROLLER).stream()
+                .map(url ->
+                    CLUSTER
+                        .client()
+                        .connectUrl(url, CLUSTER.client().file().adminToken())
+                        .get("/admin/status")
+                        .path("problems")
+                        .toString())
+                .allMatch(problems ->
+                    problems.contains("log cluster green fails check")
+                        && problems.contains("green-1 in zone a is down")));
     assertThat(runCommand(1, "status"))
         .contains(
             "log cluster green fails check",
@@ -147,7 +162,7 @@ class SwitchOperationsIT {
             "switch " + id + " is paused");
 
     nodes.startNodes(nodes.listLogCluster("green"));
-    load.endOutage();
+    admin.controlSwitch(id, "resume");
     admin.waitForState(id, "completed");
     assertThat(runCommand(0, "switch", "rollback")).contains("rolled_back");
     load.assertPromises();
