@@ -1,6 +1,7 @@
 package dev.baton.writer;
 
 import dev.baton.common.UnavailableException;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
@@ -45,8 +46,15 @@ record EvacuationEndpoints(
 
   private CompletableFuture<AbandonMethods.SegmentKnowledge> handleInspection(SegmentId id) {
     PartitionAgent agent = agents.get(id.partition());
+    long confirmedSequence = agent.state().stamp().sequence();
+    long retainedSequence =
+        host.writers()
+            .retainedRecords()
+            .findStart(id)
+            .map(Checkpoint::sequence)
+            .orElse(confirmedSequence);
     return CompletableFuture.completedFuture(
         new AbandonMethods.SegmentKnowledge(
-            agent.state().stamp().sequence(), agent.evacuator().knowsEndOf(id)));
+            confirmedSequence, agent.evacuator().knowsEndOf(id), retainedSequence));
   }
 }

@@ -22,8 +22,9 @@ public final class AbandonMethods {
    *
    * @param confirmedSequence all events below it were confirmed
    * @param knowsEnd whether this process wrote the segment, so that no later event was confirmed
+   * @param retainedSequence the node has the segment's confirmed events from here on in memory
    */
-  public record SegmentKnowledge(long confirmedSequence, boolean knowsEnd) {}
+  public record SegmentKnowledge(long confirmedSequence, boolean knowsEnd, long retainedSequence) {}
 
   private AbandonMethods() {}
 }

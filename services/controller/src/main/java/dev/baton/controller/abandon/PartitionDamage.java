@@ -117,8 +117,8 @@ record PartitionDamage(
     List<SequenceRange> ranges = new ArrayList<>();
     long firstSequence = 0;
     for (Segment segment : route.withoutPending().segments()) {
-      long endSequence = segment.end() == null ? findHighestSequence() : segment.end().sequence();
-      if (lostIds.contains(segment.id()) && (segment.end() != null || isWriterLost())) {
+      long endSequence = segment.end() == null ? findLostEndSequence() : segment.end().sequence();
+      if (lostIds.contains(segment.id())) {
         ranges.add(
             new SequenceRange(
                 firstSequence,
@@ -133,6 +133,14 @@ record PartitionDamage(
 
   private Optional<SegmentCopy> findSurvivingCopy(Segment segment) {
     return Optional.ofNullable(segment.copy()).filter(copy -> !lostIds.contains(copy.id()));
+  }
+
+  private long findLostEndSequence() {
+    return knowledge.values().stream()
+        .filter(SegmentKnowledge::knowsEnd)
+        .findFirst()
+        .map(SegmentKnowledge::retainedSequence)
+        .orElseGet(this::findHighestSequence);
   }
 
   private boolean isWriterLost() {

@@ -69,12 +69,13 @@ class ClusterAbandonmentTest {
   }
 
   @Test
-  void liveWriterLosesNothing() {
+  void liveWriterLosesOnlyWhatItNoLongerRetains() {
     isWriterAlive = true;
     cluster.failLogCluster("blue");
 
-    assertThat(abandonment.abandonLogCluster("blue", false).partitions())
-        .contains(new PartitionLoss(0, false, false, 95, 0, 95));
+    LossReport report = abandonment.abandonLogCluster("blue", false);
+    assertThat(report.consumers()).containsExactly(new ConsumerLoss("user:export", 0, 30, 40));
+    assertThat(report.partitions()).contains(new PartitionLoss(0, false, false, 95, 0, 95));
   }
 
   @Test
@@ -109,7 +110,7 @@ class ClusterAbandonmentTest {
       commands.add(command);
       return Json.toBytes(2);
     }
-    return Json.toBytes(new AbandonMethods.SegmentKnowledge(95, isWriterAlive));
+    return Json.toBytes(new AbandonMethods.SegmentKnowledge(95, isWriterAlive, 70));
   }
 
   private void commitOffset(ConsumerProgress.Kind kind, String name, long offset) {
