@@ -4,6 +4,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.Tail;
+import dev.baton.log.route.SegmentState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -57,7 +58,7 @@ final class TailTracker {
         latest == null ? List.of() : List.of(latest.previousEnd(), latest.confirmed().position());
     long endOffset = 0;
     for (Position end : ends) {
-      if (end.epoch() == epoch) {
+      if (end.epoch() == epoch && end.offset() != SegmentState.Abandoned.UNKNOWN_OFFSET) {
         endOffset = Math.max(endOffset, end.offset());
       }
     }

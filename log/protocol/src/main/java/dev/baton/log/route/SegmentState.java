@@ -26,5 +26,8 @@ public sealed interface SegmentState {
   /** An operator accepted the loss of its records. Readers reach {@code end} through a gap. */
   record Abandoned(Checkpoint end) implements Ended {
     public static final String REASON = "an operator abandoned it";
+
+    /** The end offset of a segment that was lost with its writer. */
+    public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
   }
 }

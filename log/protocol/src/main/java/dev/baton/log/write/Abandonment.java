@@ -56,6 +56,8 @@ public record Abandonment(
 
   private Checkpoint createEnd(SegmentId id) {
     return new Checkpoint(
-        new Position(id.epoch(), Long.MAX_VALUE), resumeSequence, segment.nonce());
+        new Position(id.epoch(), SegmentState.Abandoned.UNKNOWN_OFFSET),
+        resumeSequence,
+        segment.nonce());
   }
 }

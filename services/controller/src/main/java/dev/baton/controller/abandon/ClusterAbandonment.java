@@ -8,12 +8,14 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.LogClusterMonitor;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.controller.retention.OrphanCollector;
 import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.Availability;
+import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.SegmentStores;
@@ -71,12 +73,15 @@ public final class ClusterAbandonment {
       throw new BatonException(
           ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
     }
+    boolean isHealthy =
+        Futures.awaitResult(LogClusterMonitor.checkHealth(stores, name)).stream()
+            .allMatch(check -> check.outcome() == HealthCheck.Outcome.PASSED);
     DamageSurvey survey =
         new DamageSurvey(
             name,
             snapshot,
             Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS)),
-            new SegmentProbe(stores),
+            new SegmentProbe(stores, isHealthy),
             rpc);
     List<PartitionDamage> damages =
         awaitAll(

@@ -122,7 +122,7 @@ record DamageSurvey(
                     Stream.of(current.writer()),
                     snapshot.getPlacement(route.partition()).writers().stream())
                 .distinct()
-                .map(snapshot.nodes()::get)
+                .map(name -> snapshot.nodes().get(name))
                 .filter(node -> node != null && !node.isDown())
                 .map(node ->
                     rpc.call(

@@ -51,7 +51,11 @@ public final class Preflight {
     List<HealthCheck> checks =
         new ArrayList<>(Futures.awaitResult(LogClusterMonitor.checkHealth(stores, target)));
     if (findFailure(checks).isEmpty()) {
-      checks.add(runTrialLoad(Futures.awaitResult(stores.getStore(target))));
+      SegmentStore store = Futures.awaitResult(stores.getStore(target));
+      HealthCheck trial = runTrialLoad(store);
+      // After a restart of the target, the first trial may only find out that a connection is
+      // broken.
+      checks.add(trial.outcome() == HealthCheck.Outcome.FAILED ? runTrialLoad(store) : trial);
     }
     if (findFailure(checks).isEmpty()) {
       checks.add(
