@@ -24,13 +24,19 @@ public record NodeSpecification(
     @Nullable Integer port,
     @Nullable String logCluster,
     @Nullable Integer heapMb) {
+  /** The smallest heaps on which the largest legal batches, queries and rules are tested. */
+  public static final int MIN_HEAP_MB = 512;
+
+  public static final int MIN_QUERY_HEAP_MB = 1024;
+
   public NodeSpecification {
     name = Validation.normalizeName("name", name);
     Validation.requirePresent("role", role);
     zone = Validation.normalizeName("zone", zone);
     host = Validation.normalizeName("host", host);
     Validation.requireRange("port", port, 1, 65_530);
-    Validation.requireRange("heap_mb", heapMb, 128, 1 << 20);
+    Validation.requireRange(
+        "heap_mb", heapMb, role == Role.QUERY ? MIN_QUERY_HEAP_MB : MIN_HEAP_MB, 1 << 20);
     if (role == Role.LOG) {
       logCluster = Validation.normalizeName("log_cluster", logCluster);
     } else if (logCluster != null) {

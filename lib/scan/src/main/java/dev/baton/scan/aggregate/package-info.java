@@ -10,5 +10,7 @@
  *                | -1 minimum:8 maximum:8 pageCount (pageNumber weight{64})*
  * COUNT_DISTINCT = hashCount hash:8* | -1 length UltraLogLog
  * </pre>
+ *
+ * <p>A rule's {@code Aggregate} appends the text of its refusal, if it has one.
  */
 package dev.baton.scan.aggregate;

@@ -2,6 +2,9 @@ package dev.baton.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.baton.cli.local.NodeCommandLine;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
@@ -10,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
@@ -78,6 +83,36 @@ public final class NodeFaults {
         .merge("BATON_JAVA_OPTIONS", jvmOption, (others, option) -> others + " " + option);
     assertThat(cluster.runProcess("start-node", launcher).exitCode()).isZero();
     waitUntilReady(List.of(name));
+  }
+
+  /** Restarts the nodes of the given roles, each with its role's {@code heap_mb}. */
+  public void restartWithHeaps(Map<String, Integer> heapMbByRole)
+      throws IOException, InterruptedException {
+    YAMLMapper yaml = new YAMLMapper();
+    Path topologyFile = cluster.getDirectory().resolve("topology.yaml");
+    JsonNode topology = yaml.readTree(topologyFile.toFile());
+    Map<String, Integer> heapMbByNode = new TreeMap<>();
+    for (JsonNode node : topology.required("nodes")) {
+      Integer heapMb = heapMbByRole.get(node.required("role").asText());
+      if (heapMb != null) {
+        ((ObjectNode) node).put("heap_mb", heapMb);
+        heapMbByNode.put(node.required("name").asText(), heapMb);
+      }
+    }
+    yaml.writeValue(topologyFile.toFile(), topology);
+    killNodes(List.copyOf(heapMbByNode.keySet()));
+    startNodes(List.copyOf(heapMbByNode.keySet()));
+    for (Map.Entry<String, Integer> node : heapMbByNode.entrySet()) {
+      assertThat(
+              cluster
+                  .local()
+                  .findProcess(node.getKey())
+                  .orElseThrow()
+                  .info()
+                  .arguments()
+                  .orElseThrow())
+          .contains("-Xmx" + node.getValue() + "m");
+    }
   }
 
   /** Starts the nodes without waiting for them. */

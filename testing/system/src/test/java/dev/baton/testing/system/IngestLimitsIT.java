@@ -2,9 +2,6 @@ package dev.baton.testing.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -17,12 +14,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -78,20 +75,7 @@ class IngestLimitsIT {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster.startCluster(new LocalOptions().setPartitionCount(2));
-    YAMLMapper yaml = new YAMLMapper();
-    Path topologyFile = cluster.getDirectory().resolve("topology.yaml");
-    JsonNode topology = yaml.readTree(topologyFile.toFile());
-    topology
-        .required("nodes")
-        .valueStream()
-        .filter(node -> node.required("role").asText().equals("ingest"))
-        .forEach(node -> ((ObjectNode) node).put("heap_mb", HEAP_MB));
-    yaml.writeValue(topologyFile.toFile(), topology);
-    cluster.nodes().killNodes(cluster.nodes().listRole("ingest"));
-    cluster.nodes().startNodes(cluster.nodes().listRole("ingest"));
-    assertThat(
-            cluster.local().findProcess("ingest-1").orElseThrow().info().arguments().orElseThrow())
-        .contains("-Xmx" + HEAP_MB + "m");
+    cluster.nodes().restartWithHeaps(Map.of("ingest", HEAP_MB));
   }
 
   @AfterEach

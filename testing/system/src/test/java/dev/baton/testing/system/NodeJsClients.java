@@ -17,6 +17,7 @@ final class NodeJsClients implements AutoCloseable {
 
   private static final String SCRIPT = "stock-clients.mjs";
   private static final String UNUSUAL_INPUTS_SCRIPT = "unusual-inputs.mjs";
+  private static final String METRICS_SCRIPT = "metrics.mjs";
   private static final Path WORKING_DIRECTORY = Path.of("target", "node");
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -29,9 +30,20 @@ final class NodeJsClients implements AutoCloseable {
   /** Runs {@code unusual-inputs.mjs} to its end. */
   static void sendUnusualInputs(String url, String key, Path logFile)
       throws IOException, InterruptedException {
-    Process sender = startScript(UNUSUAL_INPUTS_SCRIPT, url, key, logFile);
+    runScript(UNUSUAL_INPUTS_SCRIPT, url, key, logFile);
+  }
+
+  /** Runs {@code metrics.mjs} to its end. */
+  static void sendMetrics(String url, String key, Path logFile)
+      throws IOException, InterruptedException {
+    runScript(METRICS_SCRIPT, url, key, logFile);
+  }
+
+  private static void runScript(String script, String url, String key, Path logFile)
+      throws IOException, InterruptedException {
+    Process sender = startScript(script, url, key, logFile);
     try {
-      requireSuccess(sender, UNUSUAL_INPUTS_SCRIPT);
+      requireSuccess(sender, script);
     } finally {
       sender.destroyForcibly();
     }
@@ -47,7 +59,7 @@ final class NodeJsClients implements AutoCloseable {
 
   static void installPackages(Path logFile) throws IOException, InterruptedException {
     Files.createDirectories(WORKING_DIRECTORY);
-    for (String name : List.of("package.json", SCRIPT, UNUSUAL_INPUTS_SCRIPT)) {
+    for (String name : List.of("package.json", SCRIPT, UNUSUAL_INPUTS_SCRIPT, METRICS_SCRIPT)) {
       Files.copy(
           Path.of("src", "test", "node", name),
           WORKING_DIRECTORY.resolve(name),

@@ -2,9 +2,12 @@ package dev.baton.testing.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.cli.local.LocalOptions;
+import dev.baton.client.ApiClient;
+import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
 import dev.baton.testing.harness.ProcessCluster;
 import java.io.IOException;
@@ -118,6 +121,34 @@ class StockClientsIT {
         .isEqualTo(200);
     rollBackSwitch(id);
     assertThat(tenant.listEvents()).hasSize(1);
+  }
+
+  @Test
+  void countersAndHistogramsGiveWhatTheSdksRecorded() throws Exception {
+    IngestTenant tenant = new IngestTenant(cluster, "metrics", PARTITION_COUNT);
+    StockMetrics.sendWithJavaSdk(tenant.getUrl("ingest-1"), tenant.key());
+    NodeJsClients.sendMetrics(
+        tenant.getUrl("ingest-2"), tenant.key(), cluster.local().getLogFile("node-js-metrics"));
+
+    assertThat(groupByDataset(tenant)).containsOnlyKeys(StockMetrics.DATASETS);
+    ApiClient queries =
+        cluster.client().connectRole(ClusterFile.QUERY, tenant.environment().queryKey());
+    StockMetrics.DATASETS.forEach(dataset -> StockMetrics.assertAnswers(queries, dataset));
+
+    Map<String, Object> trigger =
+        Map.of(
+            "name",
+            "orders",
+            "threshold",
+            Map.of("op", ">", "value", 0),
+            "query",
+            Map.of("calculations", List.of(Map.of("op", "SUM", "column", "orders"))));
+    assertThat(queries.post("/1/triggers/java-delta", trigger).has("id")).isTrue();
+    cluster.assertTimeBound(
+        "the trial of a rule within its timeout",
+        () ->
+            assertThatThrownBy(() -> queries.post("/1/triggers/java-cumulative", trigger))
+                .hasMessageContainingAll("HTTP 400", "delta temporality"));
   }
 
   private static String switchToGreen() {
