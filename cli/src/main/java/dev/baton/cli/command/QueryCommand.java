@@ -76,11 +76,19 @@ public final class QueryCommand implements Callable<Integer> {
     return 0;
   }
 
+  private static void printUnknownNames(JsonNode reply) {
+    if (reply.has("not_found")) {
+      System.err.println("Not found in the time range: " + reply.get("not_found"));
+    }
+  }
+
   private static void printEvents(JsonNode reply) {
+    printUnknownNames(reply);
     reply.path("events").forEach(System.out::println);
   }
 
   private static void printResults(JsonNode reply) {
+    printUnknownNames(reply);
     if (!reply.path("series").isEmpty()) {
       printRows(reply.path("series"));
       System.out.println();

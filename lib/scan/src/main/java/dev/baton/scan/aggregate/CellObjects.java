@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One object for each cell, created when the cell gets its first value. */
+/** One object for each cell, created on demand. */
 final class CellObjects<T> {
   static final int CELL_BYTES = Integer.BYTES;
 
@@ -22,6 +22,10 @@ final class CellObjects<T> {
     this.memory = memory;
   }
 
+  @Nullable T findObject(int cell) {
+    return objects[cell];
+  }
+
   T getOrCreate(int cell) {
     T object = objects[cell];
     if (object == null) {
@@ -35,7 +39,7 @@ final class CellObjects<T> {
   /** Returns the cell's object for reading, or an empty one that is not retained. */
   T getOrEmpty(int cell) {
     T object = objects[cell];
-    return object == null ? factory.apply(memory) : object;
+    return object == null ? factory.apply(_ -> {}) : object;
   }
 
   void resizeArray(int length) {

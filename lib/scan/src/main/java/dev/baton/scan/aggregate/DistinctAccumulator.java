@@ -16,12 +16,12 @@ import java.io.IOException;
 /** COUNT_DISTINCT, which ignores weights. */
 final class DistinctAccumulator extends Accumulator {
 
-  private final CellObjects<DistinctCounter> counters;
+  private final CellSketches<DistinctCounter> counters;
   private final byte[] field;
 
   DistinctAccumulator(String field, MemoryMeter memory) {
     this.counters =
-        new CellObjects<>(
+        new CellSketches<>(
             new DistinctCounter[0], DistinctCounter::new, DistinctCounter.EMPTY_BYTES, memory);
     this.field = field.getBytes(UTF_8);
   }
@@ -33,7 +33,7 @@ final class DistinctAccumulator extends Accumulator {
       long[] hashes = ValueHashes.hashValues(column, values);
       for (int i = 0; i < hashes.length; i++) {
         if (hashes[i] != ValueHashes.MISSING) {
-          counters.getOrCreate(cells[values.positions()[i]]).addHash(hashes[i]);
+          counters.addSample(cells[values.positions()[i]], hashes[i], 1);
         }
       }
     }
@@ -41,29 +41,32 @@ final class DistinctAccumulator extends Accumulator {
 
   @Override
   void writeState(int cell, CodedOutputStream output) throws IOException {
-    counters.getOrEmpty(cell).writeState(output);
+    counters.readSketch(cell).writeState(output);
   }
 
   @Override
   void mergeState(int cell, CodedInputStream input) throws IOException {
     long hashCount = input.readSInt64();
-    if (hashCount != 0) {
-      counters.getOrCreate(cell).mergeState(hashCount, input);
+    for (long index = 0; index < hashCount; index++) {
+      counters.addSample(cell, input.readFixed64(), 1);
+    }
+    if (hashCount < 0) {
+      counters.getOrCreate(cell).mergeSketch(input);
     }
   }
 
   @Override
   Object getResult(int cell, CalculationOperator op) {
-    return counters.getOrEmpty(cell).getCount();
+    return counters.readSketch(cell).getCount();
   }
 
   @Override
   int getCellBytes() {
-    return CellObjects.CELL_BYTES;
+    return CellSketches.CELL_BYTES;
   }
 
   @Override
   void resizeArrays(int length) {
-    counters.resizeArray(length);
+    counters.resizeArrays(length);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Counts distinct 64-bit hashes: exactly up to {@link #MAX_EXACT_COUNT}, and above that with a
  * relative standard error of 0.6%. The result does not depend on the order of additions and merges.
  */
-final class DistinctCounter {
+final class DistinctCounter implements SampleLists.SampleConsumer {
   static final int EMPTY_BYTES = 24 + LongIndex.EMPTY_BYTES;
   private static final int MAX_EXACT_COUNT = 2048;
   private static final int PRECISION = 14;
@@ -25,7 +25,8 @@ final class DistinctCounter {
     this.hashes = new LongIndex(memory);
   }
 
-  void addHash(long hash) {
+  @Override
+  public void acceptSample(long hash, long weight) {
     if (sketch != null) {
       sketch.add(hash);
     } else if (hashes.addKey(hash) == MAX_EXACT_COUNT) {
@@ -47,14 +48,9 @@ final class DistinctCounter {
     }
   }
 
-  /** Adds the rest of a state that begins with {@code hashCount}. */
-  void mergeState(long hashCount, CodedInputStream input) throws IOException {
-    for (long index = 0; index < hashCount; index++) {
-      addHash(input.readFixed64());
-    }
-    if (hashCount < 0) {
-      convertToSketch().add(UltraLogLog.wrap(input.readByteArray()));
-    }
+  /** Adds the rest of a state that begins with -1. */
+  void mergeSketch(CodedInputStream input) throws IOException {
+    convertToSketch().add(UltraLogLog.wrap(input.readByteArray()));
   }
 
   private UltraLogLog convertToSketch() {

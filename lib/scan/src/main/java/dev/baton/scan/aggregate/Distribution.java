@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * small groups of a high-cardinality breakdown small, and in a histogram with a relative error
  * under 1% above that. Results do not depend on the order of additions and merges.
  */
-final class Distribution {
+final class Distribution implements SampleLists.SampleConsumer {
   static final int EMPTY_BYTES = 80;
   private static final int MAX_EXACT_COUNT = 256;
 
@@ -35,7 +35,12 @@ final class Distribution {
     this.memory = memory;
   }
 
-  void addValue(double value, long weight) {
+  @Override
+  public void acceptSample(long bits, long weight) {
+    addValue(Double.longBitsToDouble(bits), weight);
+  }
+
+  private void addValue(double value, long weight) {
     extendRange(value);
     if (histogram != null) {
       histogram.addValue(value, weight);
@@ -105,16 +110,11 @@ final class Distribution {
     histogram.writeState(output);
   }
 
-  /** Adds the rest of a state that begins with {@code count}. */
-  void mergeState(long count, CodedInputStream input) throws IOException {
-    for (long index = 0; index < count; index++) {
-      addValue(input.readDouble(), input.readUInt64());
-    }
-    if (count < 0) {
-      extendRange(input.readDouble());
-      extendRange(input.readDouble());
-      convertToHistogram().mergeState(input);
-    }
+  /** Adds the rest of a state that begins with -1. */
+  void mergeHistogram(CodedInputStream input) throws IOException {
+    extendRange(input.readDouble());
+    extendRange(input.readDouble());
+    convertToHistogram().mergeState(input);
   }
 
   private double getSampleValue(int index) {

@@ -10,16 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The percentiles and HEATMAP. */
 class DistributionAccumulator extends NumberAccumulator {
-  private final CellObjects<Distribution> distributions;
+  private final CellSketches<Distribution> distributions;
 
   DistributionAccumulator(String field, MemoryMeter memory) {
     super(field);
     distributions =
-        new CellObjects<>(new Distribution[0], Distribution::new, Distribution.EMPTY_BYTES, memory);
+        new CellSketches<>(
+            new Distribution[0], Distribution::new, Distribution.EMPTY_BYTES, memory);
   }
 
   final Distribution getDistribution(int cell) {
-    return distributions.getOrEmpty(cell);
+    return distributions.readSketch(cell);
   }
 
   @Override
@@ -27,9 +28,7 @@ class DistributionAccumulator extends NumberAccumulator {
     int[] positions = values.positions();
     long[] longs = values.longs();
     for (int i = 0; i < values.size(); i++) {
-      distributions
-          .getOrCreate(cells[positions[i]])
-          .addValue((double) longs[i], weights[positions[i]]);
+      addValue(cells[positions[i]], (double) longs[i], weights[positions[i]]);
     }
   }
 
@@ -39,7 +38,7 @@ class DistributionAccumulator extends NumberAccumulator {
     double[] doubles = values.doubles();
     for (int i = 0; i < values.size(); i++) {
       if (Double.isFinite(doubles[i])) {
-        distributions.getOrCreate(cells[positions[i]]).addValue(doubles[i], weights[positions[i]]);
+        addValue(cells[positions[i]], doubles[i], weights[positions[i]]);
       }
     }
   }
@@ -52,8 +51,11 @@ class DistributionAccumulator extends NumberAccumulator {
   @Override
   void mergeState(int cell, CodedInputStream input) throws IOException {
     long count = input.readSInt64();
-    if (count != 0) {
-      distributions.getOrCreate(cell).mergeState(count, input);
+    for (long index = 0; index < count; index++) {
+      addValue(cell, input.readDouble(), input.readUInt64());
+    }
+    if (count < 0) {
+      distributions.getOrCreate(cell).mergeHistogram(input);
     }
   }
 
@@ -72,11 +74,15 @@ class DistributionAccumulator extends NumberAccumulator {
 
   @Override
   int getCellBytes() {
-    return CellObjects.CELL_BYTES;
+    return CellSketches.CELL_BYTES;
   }
 
   @Override
   void resizeArrays(int length) {
-    distributions.resizeArray(length);
+    distributions.resizeArrays(length);
+  }
+
+  private void addValue(int cell, double value, long weight) {
+    distributions.addSample(cell, Double.doubleToRawLongBits(value), weight);
   }
 }

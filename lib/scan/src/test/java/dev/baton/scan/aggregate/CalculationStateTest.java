@@ -28,6 +28,6 @@ final class CalculationStateTest {
     StateEncoding.decodeState(encoded, input -> state.mergeCells(cells, input));
     Arrays.stream(cells).forEach(cell -> state.getResult(cell, calculation.op()));
 
-    assertThat(reservedBytes).hasValue((long) CELL_COUNT * CellObjects.CELL_BYTES);
+    assertThat(reservedBytes).hasValue((long) CELL_COUNT * CellSketches.CELL_BYTES);
   }
 }

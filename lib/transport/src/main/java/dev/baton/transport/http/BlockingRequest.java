@@ -2,12 +2,10 @@ package dev.baton.transport.http;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
-import dev.baton.common.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,7 @@ final class BlockingRequest implements BodyReceiver {
   private final RequestHead head;
   private final Function<HttpRequest, HttpResponse> handler;
   private final Consumer<HttpResponse> responder;
-  private final Semaphore availableBytes;
+  private final RequestMemory memory;
   private final CompletableFuture<Void> abandonment = new CompletableFuture<>();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
@@ -48,12 +46,12 @@ final class BlockingRequest implements BodyReceiver {
       RequestHead head,
       Function<HttpRequest, HttpResponse> handler,
       Consumer<HttpResponse> responder,
-      Semaphore availableBytes) {
+      RequestMemory memory) {
     this.head = head;
     this.handler = handler;
     this.responder = responder;
-    this.availableBytes = availableBytes;
-    reserveMemory(OVERHEAD_BYTES);
+    this.memory = memory;
+    memory.reserveBytes(OVERHEAD_BYTES, 0);
   }
 
   @Override
@@ -62,7 +60,7 @@ final class BlockingRequest implements BodyReceiver {
       throw new BatonException(
           ErrorCode.TOO_LARGE, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    reserveMemory(chunk.remaining());
+    memory.reserveBytes(chunk.remaining(), body.size() + chunk.remaining());
     byte[] bytes = new byte[chunk.remaining()];
     chunk.get(bytes);
     body.writeBytes(bytes);
@@ -93,13 +91,7 @@ final class BlockingRequest implements BodyReceiver {
     }
   }
 
-  private void reserveMemory(int byteCount) {
-    if (!availableBytes.tryAcquire(byteCount)) {
-      throw new UnavailableException("the node has too many requests in progress");
-    }
-  }
-
   private void releaseMemory() {
-    availableBytes.release(OVERHEAD_BYTES + body.size());
+    memory.releaseBytes(OVERHEAD_BYTES + body.size());
   }
 }

@@ -8,7 +8,6 @@ import dev.baton.transport.Listener;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,8 @@ public final class HttpServer implements HttpRouter, Service {
   static final long DRAIN_TIMEOUT_MS = 6_000;
 
   private final RouteTable routes = new RouteTable();
-  private final Semaphore blockingRequestBytes =
-      new Semaphore(Math.clamp(MemoryPool.API_REQUESTS.limitBytes(), 8 << 20, 256 << 20));
+  private final RequestMemory requestMemory =
+      new RequestMemory(Math.clamp(MemoryPool.API_REQUESTS.limitBytes(), 8 << 20, 256 << 20));
   private final Listener listener;
 
   HttpServer(
@@ -59,7 +58,7 @@ public final class HttpServer implements HttpRouter, Service {
     routes.addRoute(
         method,
         pathPattern,
-        (head, responder) -> new BlockingRequest(head, handler, responder, blockingRequestBytes));
+        (head, responder) -> new BlockingRequest(head, handler, responder, requestMemory));
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.block.Block;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
+import dev.baton.query.limits.ScratchMemory;
 import dev.baton.query.protocol.Frames;
 import dev.baton.query.spec.Coverage;
 import dev.baton.replica.StoredBlock;
@@ -86,7 +87,10 @@ final class SearchCollector implements Collector {
   public boolean runDeferredStep() {
     Candidate first = candidates.peek();
     return first != null
-        && CorruptShardException.readPartition(first.partition(), () -> renderBlockOf(first));
+        && ScratchMemory.runStep(
+            first.stored().header(),
+            () ->
+                CorruptShardException.readPartition(first.partition(), () -> renderBlockOf(first)));
   }
 
   private boolean renderBlockOf(Candidate first) {

@@ -7,6 +7,7 @@ import dev.baton.query.collector.CorruptShardException;
 import dev.baton.query.collector.ScanPlan;
 import dev.baton.query.limits.MeteredOutput;
 import dev.baton.query.limits.QueryScheduler;
+import dev.baton.query.limits.ScratchMemory;
 import dev.baton.query.limits.TaskMemory;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.MemoryMeter;
@@ -62,10 +63,10 @@ final class ScanWorker implements QueryScheduler.Task {
   }
 
   private boolean scanBlock(ShardBlock block, RowSelection threadRows) {
+    RowSelection rows = ScratchMemory.selectBuffers(block.stored().header(), threadRows);
     return ScratchMemory.runStep(
         block.stored().header(),
-        threadRows,
-        rows ->
+        () ->
             CorruptShardException.readPartition(
                 block.partition(),
                 () -> requireNonNull(collector).addBlock(block.partition(), block.stored(), rows)));

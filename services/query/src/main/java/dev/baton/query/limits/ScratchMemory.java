@@ -1,11 +1,10 @@
-package dev.baton.query.execution;
+package dev.baton.query.limits;
 
 import dev.baton.block.BlockHeader;
 import dev.baton.common.MemoryPool;
-import dev.baton.query.limits.QueryScheduler;
 import dev.baton.scan.RowSelection;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the scratch memory of all scans in this process. Each thread has enough for a row group. A
@@ -30,10 +29,15 @@ public final class ScratchMemory {
     return (int) Math.max(1, ALLOWANCE_BYTES / THREAD_BYTES);
   }
 
-  /** Runs {@code step} with {@code threadRows}, or for a large block with temporary buffers. */
-  static boolean runStep(BlockHeader block, RowSelection threadRows, Predicate<RowSelection> step) {
-    if (block.rowCount() <= MAX_GROUP_ROW_COUNT && block.decodedBytes() <= MAX_GROUP_BYTES) {
-      return step.test(threadRows);
+  /** Returns {@code threadRows}, or for a large block buffers that the thread does not retain. */
+  public static RowSelection selectBuffers(BlockHeader block, RowSelection threadRows) {
+    return isLarge(block) ? QueryScheduler.createSelection() : threadRows;
+  }
+
+  /** Runs a {@code step} that reads {@code block}. For a large block it may first wait. */
+  public static boolean runStep(BlockHeader block, BooleanSupplier step) {
+    if (!isLarge(block)) {
+      return step.getAsBoolean();
     }
     int requiredMib =
         Math.clamp(
@@ -42,9 +46,13 @@ public final class ScratchMemory {
             ALLOWANCE_MIB);
     AVAILABLE_MIB.acquireUninterruptibly(requiredMib);
     try {
-      return step.test(QueryScheduler.createSelection());
+      return step.getAsBoolean();
     } finally {
       AVAILABLE_MIB.release(requiredMib);
     }
+  }
+
+  private static boolean isLarge(BlockHeader block) {
+    return block.rowCount() > MAX_GROUP_ROW_COUNT || block.decodedBytes() > MAX_GROUP_BYTES;
   }
 }
