@@ -1,0 +1,156 @@
+/*
+ * An environment that changes its partitions: MappedAppender, PartitionWriter and Repartitioner.
+ *
+ * Version v of the map assigns one batch to owner[v]. Senders repeat that batch, each time with any
+ * map that was ever published. A writer may fail at any time, and lose any suffix of what it has not
+ * confirmed. Its confirmed state stays behind as a deposed writer that still answers lookups.
+ */
+#ifndef VERSION_COUNT
+#define VERSION_COUNT 3
+#endif
+#ifndef SENDER_COUNT
+#define SENDER_COUNT 2
+#endif
+#define PARTITION_COUNT 3
+
+/* What a writer has accepted, confirmed, or left behind. A fence refuses all lower versions. */
+typedef State {
+  bool hasBatch;
+  byte fence
+}
+State accepted[PARTITION_COUNT], confirmed[PARTITION_COUNT], deposed[PARTITION_COUNT];
+/* The fence that precedes an unconfirmed batch in the log. */
+byte fenceBeforeBatch[PARTITION_COUNT];
+
+byte owner[VERSION_COUNT];
+byte latestVersion;
+/* The published map lists the versions from this one on. */
+byte oldestVersion;
+/* The batch has left its deduplication window, so clients no longer repeat it. */
+bool isExpired;
+
+#define storedCount (confirmed[0].hasBatch + confirmed[1].hasBatch + confirmed[2].hasBatch)
+#define isBatchPending(p) (accepted[p].hasBatch && !confirmed[p].hasBatch)
+
+#ifdef BROKEN_FENCE_OVERTAKES_BATCH
+#define confirmableFence(p) accepted[p].fence
+#else
+#define confirmableFence(p) (isBatchPending(p) -> fenceBeforeBatch[p] : accepted[p].fence)
+#endif
+
+#ifdef BROKEN_ANSWER_BEFORE_CONFIRMATION
+#define isFenced(p, v) (accepted[p].fence >= v)
+#else
+#define isFenced(p, v) (confirmed[p].fence >= v)
+#endif
+
+#ifdef BROKEN_ACCEPT_STALE_VERSION
+#define acceptsVersion(p, v) true
+#else
+#define acceptsVersion(p, v) (v >= accepted[p].fence)
+#endif
+
+/* A coordinator whose map lacks the batch's partition finds a higher fence on one that it has. */
+inline checkStaleMapIsDetected(p) {
+  index = 0;
+  do
+  :: owner[index] == p -> break
+  :: else ->
+    assert(confirmed[owner[index]].fence > index);
+    index++
+  od;
+  index = 0
+}
+
+active [PARTITION_COUNT] proctype writer() {
+  byte index;
+end:
+  do
+  :: d_step {
+    confirmed[_pid].fence < confirmableFence(_pid) -> confirmed[_pid].fence++
+  }
+  :: d_step {
+    isBatchPending(_pid) && confirmed[_pid].fence >= fenceBeforeBatch[_pid] ->
+    confirmed[_pid].hasBatch = true;
+    fenceBeforeBatch[_pid] = 0;
+    assert(storedCount == 1); /* NoDuplicate */
+    checkStaleMapIsDetected(_pid)
+  }
+  :: d_step { /* A takeover or an evacuation. */
+    deposed[_pid].hasBatch = confirmed[_pid].hasBatch;
+    deposed[_pid].fence = confirmed[_pid].fence;
+#ifdef BROKEN_FENCE_ONLY_IN_MEMORY
+    confirmed[_pid].fence = 0;
+#endif
+    accepted[_pid].hasBatch = confirmed[_pid].hasBatch;
+    accepted[_pid].fence = confirmed[_pid].fence;
+    fenceBeforeBatch[_pid] = 0
+  }
+  od
+}
+
+inline raiseFence(p, v) {
+  accepted[p].fence = (accepted[p].fence < v -> v : accepted[p].fence)
+}
+
+active proctype controller() {
+end:
+  do
+  :: atomic {
+    latestVersion < VERSION_COUNT - 1 ->
+    latestVersion++;
+    if
+    :: owner[latestVersion] = 0
+    :: owner[latestVersion] = 1
+    :: latestVersion > 1 -> owner[latestVersion] = 2
+    fi
+  }
+  :: d_step { oldestVersion < latestVersion -> raiseFence(owner[oldestVersion], latestVersion) }
+  :: d_step { /* One deduplication window after its fence, a version leaves the map. */
+    oldestVersion < latestVersion
+#ifndef BROKEN_PRUNE_WITHOUT_FENCE
+      && confirmed[owner[oldestVersion]].fence > oldestVersion
+#endif
+    ->
+    isExpired = isExpired || confirmed[owner[oldestVersion]].hasBatch;
+    oldestVersion++
+  }
+  od
+}
+
+active [SENDER_COUNT] proctype sender() {
+  bool isSending;
+  byte version, asked;
+end:
+  do
+  :: atomic {
+    !isSending ->
+    isSending = true;
+    select(version : 0 .. latestVersion);
+#ifdef BROKEN_ASK_ONLY_PREVIOUS_OWNER
+    asked = (version > 0 -> version - 1 : 0)
+#else
+    asked = (oldestVersion < version -> oldestVersion : version)
+#endif
+  }
+  :: d_step { isSending && asked < version && owner[asked] == owner[version] -> asked++ }
+  :: d_step {
+    isSending && owner[asked] != owner[version] -> raiseFence(owner[asked], version)
+  }
+  :: d_step { /* A former owner, or its deposed writer, answers that it lacks the batch. */
+    isSending && owner[asked] != owner[version] &&
+      ((isFenced(owner[asked], version) && !confirmed[owner[asked]].hasBatch) ||
+       (deposed[owner[asked]].fence >= version && !deposed[owner[asked]].hasBatch)) ->
+    asked++
+  }
+  :: d_step {
+    isSending && asked == version && !isExpired &&
+      !accepted[owner[version]].hasBatch && acceptsVersion(owner[version], version) ->
+    accepted[owner[version]].hasBatch = true;
+    fenceBeforeBatch[owner[version]] = accepted[owner[version]].fence
+  }
+  :: d_step { /* An ack, a refusal, a timeout or a crash. */
+    isSending -> isSending = false; version = 0; asked = 0
+  }
+  od
+}
