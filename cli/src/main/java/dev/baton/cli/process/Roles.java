@@ -7,6 +7,7 @@ import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
 import dev.baton.cli.console.WebConsole;
 import dev.baton.common.Endpoint;
+import dev.baton.common.EventLoop;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
 import dev.baton.controller.Bootstrap;
@@ -162,10 +163,9 @@ final class Roles {
 
   private void startIngestNode() {
     KeyAuthenticator authenticator = new KeyAuthenticator(node);
-    WriterService writers =
-        trackService(
-            WriterService.start(node, connection.threads().selectProtocolLoop(), openStores()));
-    trackService(IngestService.start(node, authenticator, writers.log()));
+    EventLoop loop = connection.threads().selectProtocolLoop();
+    WriterService writers = trackService(WriterService.start(node, loop, openStores()));
+    trackService(IngestService.start(node, authenticator, writers.log(), loop));
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
   }
 

@@ -21,6 +21,8 @@ public enum Feature {
   EXTENDED_QUERIES(2),
 
   DISTRIBUTED_RULES(2),
+  PARTITION_MAPS(2),
+  USAGE(2),
 
   EVACUATION(2);
 

@@ -7,6 +7,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
+import dev.baton.log.map.FencedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.node.ClusterAccess;
 import java.security.SecureRandom;
@@ -29,6 +30,10 @@ public final class LogClient implements PartitionedLog, Service {
   @Override
   public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
     return log.appendBatch(partition, batch, timeoutMs);
+  }
+
+  public FencedLog fencedLog() {
+    return log;
   }
 
   @Override

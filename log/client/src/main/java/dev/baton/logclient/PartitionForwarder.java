@@ -1,13 +1,17 @@
 package dev.baton.logclient;
 
 import dev.baton.common.Backoff;
+import dev.baton.common.BatonException;
 import dev.baton.common.DeadlineTimer;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
-import dev.baton.log.Position;
+import dev.baton.log.map.FencedLog;
+import dev.baton.log.map.StaleMapException;
 import dev.baton.logclient.protocol.AppendReply;
 import dev.baton.logclient.protocol.AppendRequest;
+import dev.baton.logclient.protocol.MapCondition;
 import dev.baton.logclient.protocol.Ownership;
 import dev.baton.logclient.protocol.SendOrder;
 import dev.baton.logclient.protocol.WriterMethods;
@@ -29,7 +33,12 @@ final class PartitionForwarder {
   private static final Backoff BACKOFF = new Backoff(5, CHECK_INTERVAL_MS);
 
   /** A batch, and the monotonic times at which it arrived and after which it is never sent. */
-  record HeldBatch(Batch batch, long arrivalMs, long deadlineMs, CompletableFuture<Position> ack) {}
+  record HeldBatch(
+      Batch batch,
+      MapCondition condition,
+      long arrivalMs,
+      long deadlineMs,
+      CompletableFuture<FencedLog.Lookup> ack) {}
 
   private final EventLoop loop;
   private final WriterTransport transport;
@@ -114,7 +123,7 @@ final class PartitionForwarder {
         transport.callNode(
             target.writer(),
             WriterMethods.APPEND,
-            new AppendRequest(partition, order, logTimeMs, held.batch()),
+            new AppendRequest(held.condition(), partition, order, logTimeMs, held.batch()),
             timeoutMs),
         reply -> handleReply(held, sentGeneration, reply),
         failure ->
@@ -128,13 +137,19 @@ final class PartitionForwarder {
     logTimeMs = Math.max(logTimeMs, reply.logTimeMs());
     switch (reply) {
       case AppendReply.Acked acked -> {
-        if (sentGeneration == generation) {
-          inFlight.remove(held);
-          bytesInFlight -= held.batch().payload().length;
-          failureCount = 0;
-          lastProblem = "";
+        releaseBatch(held, sentGeneration);
+        held.ack().complete(new FencedLog.Lookup(acked.position(), acked.logTimeMs()));
+      }
+      case AppendReply.Declined declined -> {
+        releaseBatch(held, sentGeneration);
+        switch (declined.cause()) {
+          case LOOKUP -> held.ack().complete(new FencedLog.Lookup(null, declined.logTimeMs()));
+          case STALE_MAP -> held.ack().completeExceptionally(new StaleMapException());
+          case THROTTLED ->
+              held.ack()
+                  .completeExceptionally(
+                      new BatonException(ErrorCode.THROTTLED, declined.reason()));
         }
-        held.ack().complete(acked.position());
       }
       case AppendReply.Retry retry -> {
         directory.offerOwnership(partition, retry.ownership());
@@ -146,6 +161,15 @@ final class PartitionForwarder {
       }
     }
     sendBatches();
+  }
+
+  private void releaseBatch(HeldBatch held, long sentGeneration) {
+    if (sentGeneration == generation) {
+      inFlight.remove(held);
+      bytesInFlight -= held.batch().payload().length;
+      failureCount = 0;
+      lastProblem = "";
+    }
   }
 
   private void requeueBatches() {

@@ -1,5 +1,7 @@
 package dev.baton.logclient;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
@@ -9,11 +11,13 @@ import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
+import dev.baton.log.map.FencedLog;
 import dev.baton.log.read.PartitionReader;
 import dev.baton.log.read.ReadScheduler;
 import dev.baton.log.read.ReaderContext;
@@ -22,6 +26,7 @@ import dev.baton.log.route.RouteStore;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.MapCondition;
 import dev.baton.logclient.protocol.RetainedRead;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
@@ -41,7 +46,7 @@ import java.util.random.RandomGenerator;
  * The log of a process, which reaches the writers wherever they are. Once created, it needs no
  * controller. Its state is confined to the loop that it is given.
  */
-public final class RemotePartitionedLog implements PartitionedLog, Service {
+public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Service {
   private static final long MAX_HELD_BYTES = MemoryPool.HELD_BATCHES.limitBytes();
 
   private static final long RETAINED_READ_TIMEOUT_MS = 3_000;
@@ -104,18 +109,31 @@ public final class RemotePartitionedLog implements PartitionedLog, Service {
 
   @Override
   public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+    return appendBatch(partition, batch, 0, timeoutMs);
+  }
+
+  @Override
+  public CompletableFuture<Position> appendBatch(
+      int partition, Batch batch, long mapVersion, long timeoutMs) {
     if (batch.payload().length > Batch.MAX_PAYLOAD_BYTES) {
       return CompletableFuture.failedFuture(
           new InvalidInputException(
               "the batch has %d bytes; the limit is %d"
                   .formatted(batch.payload().length, Batch.MAX_PAYLOAD_BYTES)));
     }
-    long nowMs = loop.monotonicMs();
-    PartitionForwarder.HeldBatch held =
-        new PartitionForwarder.HeldBatch(
-            batch, nowMs, nowMs + timeoutMs, new CompletableFuture<>());
-    loop.execute(() -> holdBatch(partition, held));
-    return held.ack().copy();
+    return submitBatch(partition, batch, new MapCondition(mapVersion, false), timeoutMs)
+        .thenApply(ack -> requireNonNull(ack.position()));
+  }
+
+  @Override
+  public CompletableFuture<Lookup> findBatch(
+      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+    return submitBatch(
+            partition,
+            new Batch(id, environmentId, 0, new byte[0]),
+            new MapCondition(mapVersion, true),
+            timeoutMs)
+        .copy();
   }
 
   @Override
@@ -144,6 +162,16 @@ public final class RemotePartitionedLog implements PartitionedLog, Service {
         : CompletableFuture.failedFuture(
             new UnavailableException(
                 "writers serve no records at feature level " + features.level()));
+  }
+
+  private CompletableFuture<Lookup> submitBatch(
+      int partition, Batch batch, MapCondition condition, long timeoutMs) {
+    long nowMs = loop.monotonicMs();
+    PartitionForwarder.HeldBatch held =
+        new PartitionForwarder.HeldBatch(
+            batch, condition, nowMs, nowMs + timeoutMs, new CompletableFuture<>());
+    loop.execute(() -> holdBatch(partition, held));
+    return held.ack();
   }
 
   private void holdBatch(int partition, PartitionForwarder.HeldBatch held) {

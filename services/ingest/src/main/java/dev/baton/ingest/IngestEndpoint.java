@@ -4,7 +4,6 @@ import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
-import dev.baton.ingest.admission.AppendWindows;
 import dev.baton.ingest.admission.BodyBuffer;
 import dev.baton.ingest.admission.EncoderPool;
 import dev.baton.ingest.admission.RequestMemoryPool;
@@ -14,12 +13,13 @@ import dev.baton.ingest.decode.SizeLimitException;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.protocol.Protocol;
 import dev.baton.log.Batch;
-import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.UsageCounters;
 import dev.baton.transport.http.BodyReceiver;
 import dev.baton.transport.http.CrossOrigin;
 import dev.baton.transport.http.HttpErrors;
@@ -28,7 +28,6 @@ import dev.baton.transport.http.RequestHead;
 import dev.baton.transport.http.StreamingHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,7 +53,8 @@ final class IngestEndpoint implements StreamingHandler {
       KeyAuthenticator keys,
       RequestMemoryPool budget,
       EncoderPool encoders,
-      AppendWindows windows,
+      MappedAppender appender,
+      UsageCounters usage,
       int maxBodyBytes) {}
 
   private final Protocol protocol;
@@ -73,19 +73,17 @@ final class IngestEndpoint implements StreamingHandler {
         head.header("origin") == null
             ? connection
             : response -> connection.accept(CrossOrigin.allowAnyOrigin(response));
+    Environment environment = null;
     try {
-      return new Request(head, responder);
+      environment = pipeline.keys().authenticateRequest(head, ApiKey.Kind.INGEST);
+      return new Request(head, environment, responder);
     } catch (RuntimeException e) {
+      if (environment != null) {
+        pipeline.usage().countRefusal(environment.id());
+      }
       responder.accept(createRefusal(head, e));
       return BodyReceiver.DISCARD;
     }
-  }
-
-  /** The same ID always gives the same partition, whose writer then recognizes a repeated batch. */
-  private static int selectPartition(Environment environment, BatchId id) {
-    List<Integer> partitions = environment.partitions();
-    // With the sum, each half of the ID stays uniformly distributed within a partition.
-    return partitions.get((int) Math.unsignedMultiplyHigh(id.high() + id.low(), partitions.size()));
   }
 
   private HttpResponse createRefusal(RequestHead head, Throwable failure) {
@@ -115,10 +113,10 @@ final class IngestEndpoint implements StreamingHandler {
     private long receivedAtMs;
     private int receivedBytes;
 
-    Request(RequestHead head, Consumer<HttpResponse> responder) {
+    Request(RequestHead head, Environment environment, Consumer<HttpResponse> responder) {
       this.head = head;
       this.responder = responder;
-      environment = pipeline.keys().authenticateRequest(head, ApiKey.Kind.INGEST);
+      this.environment = environment;
       decoder = protocol.selectDecoder(head);
       pipeline.encoders().checkBacklog(environment.id());
       reservation = pipeline.budget().openReservation(environment.id());
@@ -184,11 +182,14 @@ final class IngestEndpoint implements StreamingHandler {
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {
       Batch batch = encoded.request().batch();
-      int partition = selectPartition(environment, batch.id());
+
       int blockBytes = batch.payload().length;
       if (batch.eventCount() == 0) {
         return CompletableFuture.completedFuture(
-            createAck(encoded.request(), partition, Checkpoint.START.position()));
+            createAck(
+                encoded.request(),
+                environment.resolveMap().selectOwner(batch.id()),
+                Checkpoint.START.position()));
       }
       if (blockBytes > Batch.MAX_PAYLOAD_BYTES) {
         throw SizeLimitException.ofBatch("the encoded batch", Batch.MAX_PAYLOAD_BYTES);
@@ -199,9 +200,10 @@ final class IngestEndpoint implements StreamingHandler {
               + Math.min(encoded.largeRequestEncodingMs(), MAX_ENCODING_EXTENSION_MS)
               - measureAgeMs();
       return pipeline
-          .windows()
-          .appendBatch(partition, batch, timeoutMs)
-          .thenApply(position -> createAck(encoded.request(), partition, position));
+          .appender()
+          .appendBatch(
+              () -> pipeline.keys().reloadEnvironment(environment).resolveMap(), batch, timeoutMs)
+          .thenApply(ack -> createAck(encoded.request(), ack.partition(), ack.position()));
     }
 
     private HttpResponse createAck(EncodedRequest encoded, int partition, Position position) {
@@ -213,6 +215,7 @@ final class IngestEndpoint implements StreamingHandler {
     }
 
     private void sendRefusal(Throwable failure) {
+      pipeline.usage().countRefusal(environment.id());
       sendResponse(createRefusal(head, failure));
     }
 

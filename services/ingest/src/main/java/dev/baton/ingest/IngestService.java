@@ -1,5 +1,6 @@
 package dev.baton.ingest;
 
+import dev.baton.common.EventLoop;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
@@ -12,11 +13,13 @@ import dev.baton.ingest.protocol.EventsProtocol;
 import dev.baton.ingest.protocol.OtlpGrpcProtocol;
 import dev.baton.ingest.protocol.OtlpHttpProtocol;
 import dev.baton.ingest.protocol.Protocol;
-import dev.baton.log.PartitionedLog;
+import dev.baton.log.map.FencedLog;
+import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
+import dev.baton.node.UsageCounters;
 import dev.baton.transport.http.CrossOrigin;
 import dev.baton.transport.http.GrpcResponses;
 import dev.baton.transport.http.HttpResponse;
@@ -33,18 +36,32 @@ public final class IngestService {
   private IngestService() {}
 
   /** Adds the routes. Close the HTTP server first, so that requests in progress are answered. */
-  public static Service start(NodeContext node, KeyAuthenticator keys, PartitionedLog log) {
+  public static Service start(
+      NodeContext node, KeyAuthenticator keys, FencedLog log, EventLoop loop) {
     return start(
-        node, keys, log, Runtime.getRuntime().availableProcessors(), MemoryPlan.HEAP_BYTES);
+        node, keys, log, loop, Runtime.getRuntime().availableProcessors(), MemoryPlan.HEAP_BYTES);
   }
 
   static Service start(
-      NodeContext node, KeyAuthenticator keys, PartitionedLog log, int coreCount, long heapBytes) {
+      NodeContext node,
+      KeyAuthenticator keys,
+      FencedLog log,
+      EventLoop loop,
+      int coreCount,
+      long heapBytes) {
     int maxBodyBytes = (int) Math.min(Limits.MAX_REQUEST_BYTES, heapBytes / HEAP_PER_BODY_BYTE);
     RequestMemoryPool budget = new RequestMemoryPool(MemoryPool.HELD_BATCHES.limitBytes(heapBytes));
     EncoderPool encoders = new EncoderPool(coreCount, heapBytes, maxBodyBytes);
+    UsageCounters usage = new UsageCounters();
+    usage.serveMethod(node);
     IngestEndpoint.Pipeline pipeline =
-        new IngestEndpoint.Pipeline(keys, budget, encoders, new AppendWindows(log), maxBodyBytes);
+        new IngestEndpoint.Pipeline(
+            keys,
+            budget,
+            encoders,
+            new MappedAppender(new AppendWindows(log), loop),
+            usage,
+            maxBodyBytes);
     MeterRegistry meters = node.cluster().meters();
     Gauge.builder("baton.ingest.held.bytes", budget::getUsedBytes).register(meters);
     listProtocols()

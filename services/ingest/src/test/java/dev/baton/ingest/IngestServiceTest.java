@@ -10,12 +10,14 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.ingest.admission.AppendWindows;
 import dev.baton.ingest.admission.EncoderPool;
 import dev.baton.ingest.admission.RequestMemoryPool;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.log.Position;
+import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ApiKey;
@@ -26,6 +28,7 @@ import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeStatus;
 import dev.baton.node.TestNodes;
+import dev.baton.node.UsageCounters;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -55,6 +58,7 @@ class IngestServiceTest {
   private static final String EVENT = "[{'data':{'a':1}}]";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private final ThreadEventLoop loop = new ThreadEventLoop("ingest-test");
   private final ScriptedLog log = new ScriptedLog();
   private final HttpClient client = HttpClient.newHttpClient();
   private TestNodes nodes;
@@ -78,7 +82,7 @@ class IngestServiceTest {
     }
     nodes = new TestNodes(metadata, directory);
     node = nodes.startNode("ingest-1", Role.INGEST, "a");
-    ingest = IngestService.start(node, new KeyAuthenticator(node), log, 2, 56 << 20);
+    ingest = IngestService.start(node, new KeyAuthenticator(node), log, loop, 2, 56 << 20);
   }
 
   @AfterEach
@@ -87,6 +91,7 @@ class IngestServiceTest {
     client.close();
     nodes.close();
     ingest.close();
+    loop.close();
   }
 
   @Test
@@ -310,7 +315,8 @@ class IngestServiceTest {
               new KeyAuthenticator(node),
               new RequestMemoryPool(14 << 20),
               encoders,
-              new AppendWindows(log),
+              new MappedAppender(new AppendWindows(log), loop),
+              new UsageCounters(),
               8 << 20);
       node.http()
           .addStreamingRoute(

@@ -3,17 +3,16 @@ package dev.baton.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.Batch;
-import dev.baton.log.Checkpoint;
-import dev.baton.log.PartitionCursor;
-import dev.baton.log.PartitionedLog;
+import dev.baton.log.BatchId;
 import dev.baton.log.Position;
+import dev.baton.log.map.FencedLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
 /** Records appends, and answers them as a test decides. */
-public final class ScriptedLog implements PartitionedLog {
+public final class ScriptedLog implements FencedLog {
   /** A call of {@link #appendBatch} and its result. */
   public record Append(int partition, Batch batch, CompletableFuture<Position> result) {}
 
@@ -22,7 +21,8 @@ public final class ScriptedLog implements PartitionedLog {
       _ -> CompletableFuture.completedFuture(new Position(2, 7));
 
   @Override
-  public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+  public CompletableFuture<Position> appendBatch(
+      int partition, Batch batch, long mapVersion, long timeoutMs) {
     assertThat(timeoutMs).isBetween(1L, 4_999L);
     Append append = new Append(partition, batch, outcome.apply(batch));
     appends.add(append);
@@ -30,7 +30,8 @@ public final class ScriptedLog implements PartitionedLog {
   }
 
   @Override
-  public PartitionCursor openCursor(int partition, Checkpoint from) {
+  public CompletableFuture<Lookup> findBatch(
+      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
     throw new UnsupportedOperationException();
   }
 }

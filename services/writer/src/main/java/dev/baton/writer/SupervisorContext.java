@@ -16,6 +16,7 @@ import dev.baton.logclient.protocol.WriterTransport;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
@@ -33,6 +34,7 @@ public record SupervisorContext(
     TableCache<Placement> placements,
     TableCache<NodeInfo> nodes,
     TableCache<LogCluster> logClusters,
+    TableCache<Environment> environments,
     MetadataStore metadata,
     FeatureGate features,
     ClusterSettings settings,
@@ -57,12 +59,14 @@ public record SupervisorContext(
             stores,
             log.routes(),
             name -> createRetirementGuard(logClusters, name),
-            limits),
+            limits,
+            cluster.watchFeatures()),
         log.transport(),
         log.directory(),
         cluster.awaitTable(Tables.PLACEMENTS),
         cluster.awaitTable(Tables.NODES),
         logClusters,
+        cluster.awaitTable(Tables.ENVIRONMENTS),
         cluster.metadata(),
         cluster.watchFeatures(),
         cluster.awaitSettings(),

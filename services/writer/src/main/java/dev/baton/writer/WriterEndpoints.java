@@ -1,14 +1,8 @@
 package dev.baton.writer;
 
-import dev.baton.common.Futures;
-import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
-import dev.baton.log.Position;
-import dev.baton.log.format.BinaryFields;
 import dev.baton.log.state.StateDelta;
 import dev.baton.log.write.PartitionWriter;
-import dev.baton.logclient.protocol.AppendReply;
-import dev.baton.logclient.protocol.AppendRequest;
 import dev.baton.logclient.protocol.CapacityTrial;
 import dev.baton.logclient.protocol.HandoffCommand;
 import dev.baton.logclient.protocol.HeartbeatReply;
@@ -26,34 +20,35 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the calls that an ingest node serves. No call ever starts a takeover. Confined to the
  * host's loop.
  */
 final class WriterEndpoints {
-  private static final long MAX_UNCONFIRMED_BYTES = MemoryPool.UNCONFIRMED_BATCHES.limitBytes();
-  private static final long MAX_REQUEST_AGE_MS = 30_000;
+
   private static final int MAX_HEARTBEAT_ID_COUNT = 1 << 17;
 
   private final SupervisorContext host;
   private final List<PartitionAgent> agents;
   private final BooleanSupplier isStopping;
 
-  private long unconfirmedBytes;
-  private long maxIdCountPerWindow = Long.MAX_VALUE;
+  private final UsageEndpoints usage;
+  private final AppendEndpoint appends;
 
   WriterEndpoints(SupervisorContext host, List<PartitionAgent> agents, BooleanSupplier isStopping) {
 
     this.isStopping = isStopping;
     this.host = host;
     this.agents = agents;
+    this.usage = new UsageEndpoints(host, agents);
+    this.appends = new AppendEndpoint(host, usage.limits(), this::findWriting);
   }
 
   void serveMethods(NodeContext node) {
     WriterTransport transport = host.transport();
-    transport.serveProducerMethods(node, this::handleAppend, this::handleTails);
+    transport.serveProducerMethods(node, appends::handleAppend, this::handleTails);
+    usage.serveMethods(node);
     transport.serveMethod(node, WriterMethods.TAIL, this::handleTails);
     transport.serveMethod(
         node,
@@ -65,58 +60,7 @@ final class WriterEndpoints {
   }
 
   void setWindowLimit(long idCount) {
-    maxIdCountPerWindow = idCount;
-  }
-
-  private CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
-    int partition = request.partition();
-    return callWriter(partition, writing -> appendBatch(writing, request))
-        .handle((position, failure) -> {
-          long logTimeMs =
-              findWriting(partition).map(writing -> writing.state().stamp().logTimeMs()).orElse(0L);
-          return failure == null
-              ? new AppendReply.Acked(logTimeMs, position)
-              : new AppendReply.Retry(
-                  logTimeMs,
-                  host.directory().getOwnership(partition),
-                  String.valueOf(Futures.unwrapCause(failure).getMessage()));
-        });
-  }
-
-  private CompletableFuture<Position> appendBatch(
-      PartitionAgent.Writing writing, AppendRequest request) {
-    String refusal = findRefusal(writing, request);
-    if (refusal != null) {
-      return CompletableFuture.failedFuture(new UnavailableException(refusal));
-    }
-    int byteCount = BinaryFields.measureBatch(request.batch());
-    unconfirmedBytes += byteCount;
-    CompletableFuture<Position> ack = writing.writer().appendBatch(request.batch());
-    if (!ack.isCompletedExceptionally()) {
-      writing.senders().recordAccepted(request.order());
-    }
-    return ack.whenComplete((_, _) -> unconfirmedBytes -= byteCount);
-  }
-
-  private @Nullable String findRefusal(PartitionAgent.Writing writing, AppendRequest request) {
-    if (writing.state().stamp().logTimeMs() - request.logTimeMs() > MAX_REQUEST_AGE_MS) {
-      return "the request may be from before a pause";
-    }
-    if (!writing.senders().isInOrder(request.order())) {
-      return "an earlier batch was refused";
-    }
-    if (writing.state().window().containsId(request.batch().id())) {
-      return null;
-    }
-    if (unconfirmedBytes >= MAX_UNCONFIRMED_BYTES) {
-      return "the writers' queues on " + host.nodeName() + " are full";
-    }
-    if (writing.state().window().idCount() >= maxIdCountPerWindow) {
-      return "the deduplication windows on "
-          + host.nodeName()
-          + " are full; send larger batches, or add ingest nodes or heap";
-    }
-    return null;
+    appends.setWindowLimit(idCount);
   }
 
   private CompletableFuture<List<TailReply>> handleTails(List<TailRequest> requests) {

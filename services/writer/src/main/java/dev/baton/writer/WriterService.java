@@ -2,7 +2,6 @@ package dev.baton.writer;
 
 import dev.baton.common.EventLoop;
 import dev.baton.common.Service;
-import dev.baton.log.PartitionedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.log.write.WriterLimits;
 import dev.baton.logclient.RemotePartitionedLog;
@@ -29,7 +28,7 @@ public final class WriterService implements Service {
     return new WriterService(node, loop, stores);
   }
 
-  public PartitionedLog log() {
+  public RemotePartitionedLog log() {
     return log;
   }
 

@@ -12,9 +12,15 @@ public sealed interface AppendReply extends BinaryValue {
 
   static AppendReply readFrom(ByteBuffer buffer) {
     long logTimeMs = buffer.getLong();
-    return BinaryFields.readBoolean(buffer)
-        ? new Acked(logTimeMs, BinaryFields.readPosition(buffer))
-        : new Retry(logTimeMs, Ownership.readFrom(buffer), BinaryFields.readString(buffer));
+    return switch (buffer.get()) {
+      case 0 -> new Retry(logTimeMs, Ownership.readFrom(buffer), BinaryFields.readString(buffer));
+      case 1 -> new Acked(logTimeMs, BinaryFields.readPosition(buffer));
+      default ->
+          new Declined(
+              logTimeMs,
+              Declined.Cause.valueOf(BinaryFields.readString(buffer)),
+              BinaryFields.readString(buffer));
+    };
   }
 
   /** The batch is durable at or before {@code position}. */
@@ -42,6 +48,32 @@ public sealed interface AppendReply extends BinaryValue {
     public void writeTo(ByteBuffer buffer) {
       BinaryFields.writeBoolean(buffer.putLong(logTimeMs), false);
       ownership.writeTo(buffer);
+      BinaryFields.writeString(buffer, reason);
+    }
+  }
+
+  /** The writer lacks the batch, and has not accepted it. It needs feature level 2. */
+  record Declined(long logTimeMs, Cause cause, String reason) implements AppendReply {
+    private static final byte TAG = 2;
+
+    /** Why the batch was not accepted. */
+    public enum Cause {
+      LOOKUP,
+      STALE_MAP,
+      THROTTLED
+    }
+
+    @Override
+    public int encodedBytes() {
+      return Long.BYTES
+          + 1
+          + BinaryFields.measureString(cause.name())
+          + BinaryFields.measureString(reason);
+    }
+
+    @Override
+    public void writeTo(ByteBuffer buffer) {
+      BinaryFields.writeString(buffer.putLong(logTimeMs).put(TAG), cause.name());
       BinaryFields.writeString(buffer, reason);
     }
   }

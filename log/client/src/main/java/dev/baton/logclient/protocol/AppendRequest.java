@@ -10,10 +10,12 @@ import java.nio.ByteBuffer;
  * @param logTimeMs the latest log time that the sender has seen. The writer refuses an old value,
  *     so a request that a paused process delivers late cannot outlive the deduplication window.
  */
-public record AppendRequest(int partition, SendOrder order, long logTimeMs, Batch batch)
+public record AppendRequest(
+    MapCondition condition, int partition, SendOrder order, long logTimeMs, Batch batch)
     implements ProducerRequest {
   static AppendRequest readFrom(ByteBuffer buffer) {
     return new AppendRequest(
+        MapCondition.readFrom(buffer),
         buffer.getInt(),
         SendOrder.readFrom(buffer),
         buffer.getLong(),
@@ -22,11 +24,16 @@ public record AppendRequest(int partition, SendOrder order, long logTimeMs, Batc
 
   @Override
   public int encodedBytes() {
-    return Integer.BYTES + order.encodedBytes() + Long.BYTES + BinaryFields.measureBatch(batch);
+    return condition.encodedBytes()
+        + Integer.BYTES
+        + order.encodedBytes()
+        + Long.BYTES
+        + BinaryFields.measureBatch(batch);
   }
 
   @Override
   public void writeTo(ByteBuffer buffer) {
+    condition.writeTo(buffer);
     order.writeTo(buffer.putInt(partition));
     BinaryFields.writeBatch(buffer.putLong(logTimeMs), batch);
   }

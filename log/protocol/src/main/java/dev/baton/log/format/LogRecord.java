@@ -17,11 +17,24 @@ public sealed interface LogRecord {
 
     /** Returns the IDs of the batches that count from this record on. */
     IdRun collectBatchIds();
+
+    /** Returns the entries that this record changes, and those of its snapshot slice. */
+    default List<EnvironmentEntry> environments() {
+      return List.of();
+    }
   }
 
   /** One group commit: whole batches and a slice of a snapshot, each of which may be empty. */
-  record Group(RecordState stamp, List<Batch> batches, List<IdRun> snapshotSlice)
+  record Group(
+      RecordState stamp,
+      List<Batch> batches,
+      List<IdRun> snapshotSlice,
+      List<EnvironmentEntry> environments)
       implements Stamped {
+    public Group(RecordState stamp, List<Batch> batches, List<IdRun> snapshotSlice) {
+      this(stamp, batches, snapshotSlice, List.of());
+    }
+
     @Override
     public IdRun collectBatchIds() {
       return IdRun.fromBatches(batches, stamp);
@@ -34,7 +47,12 @@ public sealed interface LogRecord {
    * @param part the batch, with only this fragment's bytes as its payload
    * @param payloadLength the length of the whole payload
    */
-  record Fragment(RecordState stamp, Batch part, int payloadOffset, int payloadLength)
+  record Fragment(
+      RecordState stamp,
+      Batch part,
+      int payloadOffset,
+      int payloadLength,
+      List<EnvironmentEntry> environments)
       implements Stamped {
     public boolean isLast() {
       return payloadOffset + part.payload().length == payloadLength;

@@ -6,11 +6,16 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Converts records to and from the format that this package describes. */
 public final class RecordCodec {
-  private static final byte VERSION = 1;
+  private static final byte INITIAL_VERSION = 1;
+
+  /** Only a record that has environment entries is written in this version. */
+  private static final byte VERSION = 2;
+
   private static final byte HEADER = 1;
   private static final byte GROUP = 2;
   private static final byte FRAGMENT = 3;
@@ -46,7 +51,7 @@ public final class RecordCodec {
       throw new UnsupportedVersionException(
           "record %d of segment %s".formatted(record.offset(), segment), "version " + version);
     }
-    if (version != VERSION) {
+    if (version < INITIAL_VERSION) {
       throw describeCorruption(segment, record, "has version " + version);
     }
     byte kind = buffer.get();
@@ -56,13 +61,15 @@ public final class RecordCodec {
           new LogRecord.Group(
               RecordState.readFrom(buffer),
               BinaryFields.readList(buffer, BinaryFields::readBatch),
-              BinaryFields.readList(buffer, IdRun::readFrom));
+              BinaryFields.readList(buffer, IdRun::readFrom),
+              readEnvironments(buffer, version));
       case FRAGMENT ->
           new LogRecord.Fragment(
               RecordState.readFrom(buffer),
               BinaryFields.readBatch(buffer),
               buffer.getInt(),
-              buffer.getInt());
+              buffer.getInt(),
+              readEnvironments(buffer, version));
       case MARKER ->
           new LogRecord.Marker(
               RecordState.readFrom(buffer),
@@ -86,22 +93,21 @@ public final class RecordCodec {
     ByteBuffer buffer =
         allocateStampedRecord(
             GROUP,
-            group.stamp(),
+            group,
             Integer.BYTES + batchBytes + BinaryFields.measureList(group.snapshotSlice()));
     buffer.putInt(group.batches().size());
     group.batches().forEach(batch -> BinaryFields.writeBatch(buffer, batch));
     BinaryFields.writeList(buffer, group.snapshotSlice());
-    return buffer;
+    return writeEnvironments(buffer, group);
   }
 
   private static ByteBuffer encodeFragment(LogRecord.Fragment fragment) {
     ByteBuffer buffer =
         allocateStampedRecord(
-            FRAGMENT,
-            fragment.stamp(),
-            BinaryFields.measureBatch(fragment.part()) + 2 * Integer.BYTES);
+            FRAGMENT, fragment, BinaryFields.measureBatch(fragment.part()) + 2 * Integer.BYTES);
     BinaryFields.writeBatch(buffer, fragment.part());
-    return buffer.putInt(fragment.payloadOffset()).putInt(fragment.payloadLength());
+    buffer.putInt(fragment.payloadOffset()).putInt(fragment.payloadLength());
+    return writeEnvironments(buffer, fragment);
   }
 
   private static ByteBuffer encodeMarker(LogRecord.Marker marker) {
@@ -109,7 +115,7 @@ public final class RecordCodec {
     ByteBuffer buffer =
         allocateStampedRecord(
             MARKER,
-            marker.stamp(),
+            marker,
             BinaryFields.SEGMENT_ID_BYTES
                 + BinaryFields.measureString(successor.logCluster())
                 + BinaryFields.measureString(successor.writer()));
@@ -126,14 +132,30 @@ public final class RecordCodec {
   }
 
   private static ByteBuffer allocateRecord(byte kind, int bodyBytes) {
-    return ByteBuffer.allocate(ENVELOPE_BYTES + bodyBytes).put(VERSION).put(kind);
+    return ByteBuffer.allocate(ENVELOPE_BYTES + bodyBytes).put(INITIAL_VERSION).put(kind);
   }
 
   private static ByteBuffer allocateStampedRecord(
-      byte kind, RecordState stamp, int remainingBytes) {
-    ByteBuffer buffer = allocateRecord(kind, stamp.encodedBytes() + remainingBytes);
-    stamp.writeTo(buffer);
+      byte kind, LogRecord.Stamped record, int remainingBytes) {
+    int entryBytes =
+        record.environments().isEmpty() ? 0 : BinaryFields.measureList(record.environments());
+    ByteBuffer buffer =
+        allocateRecord(kind, record.stamp().encodedBytes() + remainingBytes + entryBytes);
+    record.stamp().writeTo(buffer);
     return buffer;
+  }
+
+  private static ByteBuffer writeEnvironments(ByteBuffer buffer, LogRecord.Stamped record) {
+    if (!record.environments().isEmpty()) {
+      BinaryFields.writeList(buffer.put(0, VERSION), record.environments());
+    }
+    return buffer;
+  }
+
+  private static List<EnvironmentEntry> readEnvironments(ByteBuffer buffer, int version) {
+    return version == INITIAL_VERSION
+        ? List.of()
+        : BinaryFields.readList(buffer, EnvironmentEntry::readFrom);
   }
 
   private static int computeCrc(ByteBuffer record) {

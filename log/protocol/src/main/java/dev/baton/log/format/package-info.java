@@ -1,6 +1,6 @@
 /**
- * The records of a segment, format version 1. Integers are big-endian; a string or a list starts
- * with its 32-bit length.
+ * The records of a segment, format versions 1 and 2. Integers are big-endian; a string or a list
+ * starts with its 32-bit length.
  *
  * <pre>
  * record    = version:8 kind:8 body crc32c:32        the CRC covers all that precedes it
@@ -15,11 +15,15 @@
  * recoveryStart = epoch:32 offset:64
  * batch     = id:128 environmentId:32 eventCount:32 length:32 payload
  * idRun     = firstIndex:64 logTimeMs:64 list(id:128)
+ * entry     = environmentId:32 batchCount:64 mapVersion:64 eventCount:64 byteCount:64
  * </pre>
  *
  * <p>A segment starts with one or more headers, and nothing follows a marker. The fragments of a
  * batch are consecutive, and the batch counts only at its last fragment. The ID runs of groups form
  * snapshots of the deduplication window: the records from a stamp's {@code recoveryStart} up to
  * that stamp hold every ID of the window, either in a run or in a batch.
+ *
+ * <p>In version 2, the body of a group or a fragment ends with a list of entries. The same records
+ * hold the newest entry of every environment.
  */
 package dev.baton.log.format;

@@ -19,6 +19,7 @@ public final class PartitionState {
   private static final int MAX_DELTA_COUNT = 64;
 
   private final DeduplicationWindow window = new DeduplicationWindow();
+  private final EnvironmentTable environments = new EnvironmentTable();
   private final long windowMs;
 
   /** The batch count at the end of each recent delta. */
@@ -36,6 +37,10 @@ public final class PartitionState {
 
   public DeduplicationWindow window() {
     return window;
+  }
+
+  public EnvironmentTable environments() {
+    return environments;
   }
 
   public Position end() {
@@ -67,12 +72,17 @@ public final class PartitionState {
   public StateDelta createDelta(long fromIndex, int maxIdCount) {
     long missingCount = Math.min(window.idCount(), window.endIndex() - fromIndex);
     return new StateDelta(
-        window.copyRuns(fromIndex, maxIdCount), missingCount <= maxIdCount, end, stamp);
+        window.copyRuns(fromIndex, maxIdCount),
+        missingCount <= maxIdCount,
+        end,
+        stamp,
+        environments.copyEntries(fromIndex));
   }
 
   /** Applies a delta that was created for this state's window as it is or was earlier. */
   public void applyDelta(StateDelta delta) {
     delta.runs().forEach(window::addRun);
+    environments.mergeEntries(delta.environments());
     if (delta.isComplete()) {
       extendPrefix(List.of(), delta.end(), delta.stamp());
       batchCountsBySequence.put(delta.stamp().sequence(), delta.stamp().batchCount());
@@ -112,6 +122,10 @@ public final class PartitionState {
             stamp.logTimeMs(),
             stamp.wallClockMs(),
             start.recoveryStart()));
+    copy.environments.mergeEntries(
+        environments.copyEntries(0).stream()
+            .map(entry -> entry.withBatchCount(copy.stamp.batchCount()))
+            .toList());
     return copy;
   }
 }

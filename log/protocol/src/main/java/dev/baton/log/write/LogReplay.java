@@ -15,6 +15,7 @@ import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.state.EnvironmentTable;
 import dev.baton.log.state.PartitionState;
 import dev.baton.log.state.StateDelta;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class LogReplay {
   private final WriterContext context;
   private final PartitionState state;
   private final List<IdRun> runs = new ArrayList<>();
+  private final EnvironmentTable environments = new EnvironmentTable();
   private @Nullable StateDelta recovered;
 
   LogReplay(WriterContext context, PartitionState state) {
@@ -71,7 +73,8 @@ final class LogReplay {
                   .thenRunAsync(
                       () -> {
                         runs.sort(Comparator.comparingLong(IdRun::firstIndex));
-                        recovered = new StateDelta(runs, true, end, stamp);
+                        recovered =
+                            new StateDelta(runs, true, end, stamp, environments.copyEntries(0));
                       },
                       context.loop());
             },
@@ -90,6 +93,7 @@ final class LogReplay {
   void applyRecoveredState() {
     StateDelta delta = requireNonNull(recovered);
     state.extendPrefix(delta.runs(), delta.end(), delta.stamp());
+    state.environments().mergeEntries(delta.environments());
   }
 
   /** Searches backward through segments that hold only headers. */
@@ -151,6 +155,7 @@ final class LogReplay {
   private void collectRuns(LogRecord record) {
     if (record instanceof LogRecord.Stamped stamped) {
       runs.add(stamped.collectBatchIds());
+      environments.mergeEntries(stamped.environments());
     }
     if (record instanceof LogRecord.Group group) {
       runs.addAll(group.snapshotSlice());

@@ -4,6 +4,7 @@ import dev.baton.common.ConflictException;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
@@ -17,6 +18,7 @@ import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.state.PartitionState;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -50,6 +52,7 @@ public final class PartitionWriter {
   private final Consumer<Segment> stopListener;
   private final RecordAssembler assembler;
   private final PendingAcks acks;
+  private final FenceWaiters fences;
   private final DeadlineTimer timer;
   private final Runnable burstTask = this::appendDueRecords;
   private final Queue<Append> appendsInFlight = new ArrayDeque<>();
@@ -82,6 +85,7 @@ public final class PartitionWriter {
     this.stopListener = stopListener;
     this.assembler = new RecordAssembler(context, state);
     this.acks = new PendingAcks(context.loop());
+    this.fences = new FenceWaiters(state.environments());
     this.timer = new DeadlineTimer(context.loop(), this::scheduleAppend);
     beginSegment(segment);
     scheduleAppend();
@@ -122,11 +126,34 @@ public final class PartitionWriter {
    * unconfirmed batch shares its outcome. A failure is an {@link UnavailableException}.
    */
   public CompletableFuture<Position> appendBatch(Batch batch) {
-    if (state.window().containsId(batch.id())) {
-      return CompletableFuture.completedFuture(
-          new Position(state.end().epoch(), state.end().offset() - 1));
+    return findAck(batch.id()).orElseGet(() -> acceptBatch(batch));
+  }
+
+  /** Returns the ack of a batch that is confirmed or accepted. */
+  public Optional<CompletableFuture<Position>> findAck(BatchId id) {
+    return state.window().containsId(id)
+        ? Optional.of(
+            CompletableFuture.completedFuture(
+                new Position(state.end().epoch(), state.end().offset() - 1)))
+        : acks.findAck(id);
+  }
+
+  /** Returns the version of the environment's map below which callers must append no new batch. */
+  public long getMapVersion(int environmentId) {
+    return assembler.getMapVersion(environmentId);
+  }
+
+  /**
+   * Raises {@link #getMapVersion} to at least {@code mapVersion} at once. Completes when that is
+   * durable, as are all batches that were accepted before it.
+   */
+  public CompletableFuture<Void> raiseFence(int environmentId, long mapVersion) {
+    if (phase == Phase.STOPPED) {
+      return CompletableFuture.failedFuture(createUnavailableException("it has stopped"));
     }
-    return acks.findAck(batch.id()).orElseGet(() -> acceptBatch(batch));
+    assembler.raiseFence(environmentId, mapVersion);
+    scheduleAppend();
+    return fences.awaitFence(environmentId, mapVersion);
   }
 
   /** Stops for good. The outcome of every unconfirmed batch is unknown. */
@@ -258,7 +285,9 @@ public final class PartitionWriter {
     IdRun batchIds = record.collectBatchIds();
     state.extendPrefix(List.of(batchIds), new Position(epoch, offset + 1), record.stamp());
     context.retainedRecords().addRecord(segment().id(), stored, state.checkpoint());
+    state.environments().mergeEntries(record.environments());
     acks.completeAcks(batchIds.idCount(), new Position(epoch, offset));
+    fences.completeConfirmedFences();
     if (record instanceof LogRecord.Marker marker) {
       followMarker(marker);
     }
@@ -285,6 +314,7 @@ public final class PartitionWriter {
     UnavailableException failure = createUnavailableException(reason);
     sealedEnd.completeExceptionally(failure);
     acks.failAcks(failure);
+    fences.failFences(failure);
   }
 
   private UnavailableException createUnavailableException(String reason) {

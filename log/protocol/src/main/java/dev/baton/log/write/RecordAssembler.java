@@ -4,7 +4,6 @@ import dev.baton.common.EventLoop;
 import dev.baton.log.Batch;
 import dev.baton.log.RunningChecksum;
 import dev.baton.log.format.BinaryFields;
-import dev.baton.log.format.IdRun;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordState;
 import dev.baton.log.route.Segment;
@@ -29,6 +28,7 @@ final class RecordAssembler {
   private final EventLoop loop;
   private final int maxGroupBytes;
   private final SnapshotSchedule snapshots;
+  private final EnvironmentChanges environments;
   private final Queue<Batch> queue = new ArrayDeque<>();
   private long queuedBytes;
   private int fragmentOffset;
@@ -42,6 +42,7 @@ final class RecordAssembler {
     loop = context.loop();
     maxGroupBytes = context.limits().maxGroupBytes();
     snapshots = new SnapshotSchedule(context, state);
+    environments = new EnvironmentChanges(context.features(), state.environments());
     sequence = state.stamp().sequence();
     checksum = state.stamp().checksum();
     batchCount = state.stamp().batchCount();
@@ -62,9 +63,18 @@ final class RecordAssembler {
     queuedBytes += BinaryFields.measureBatch(batch);
   }
 
+  long getMapVersion(int environmentId) {
+    return environments.getMapVersion(environmentId);
+  }
+
+  /** Logs the fence after all batches that have been added. */
+  void raiseFence(int environmentId, long mapVersion) {
+    environments.raiseFence(environmentId, mapVersion, batchCount + queue.size());
+  }
+
   /** Returns the monotonic time at which the next record is due. */
   long nextRecordMs() {
-    if (queue.isEmpty()) {
+    if (queue.isEmpty() && !environments.hasUnloggedFence()) {
       // Heartbeats are aligned, so that those of all idle partitions share one burst.
       long heartbeatMs = (lastRecordMs / HEARTBEAT_INTERVAL_MS + 1) * HEARTBEAT_INTERVAL_MS;
       return Math.min(heartbeatMs, snapshots.nextSliceMs());
@@ -90,8 +100,12 @@ final class RecordAssembler {
         && queuedBytes - BinaryFields.measureBatch(queue.element()) >= minRemainingBytes) {
       batches.add(takeBatch());
     }
-    List<IdRun> snapshotSlice = snapshots.takeSlice(loop.monotonicMs());
-    return new LogRecord.Group(createStamp(), batches, snapshotSlice);
+    SnapshotSchedule.Slice slice = snapshots.takeSlice(loop.monotonicMs());
+    return new LogRecord.Group(
+        createStamp(),
+        batches,
+        slice.runs(),
+        environments.takeEntries(batchCount, slice.environments()));
   }
 
   private LogRecord.Fragment takeFragment(Batch batch) {
@@ -109,7 +123,12 @@ final class RecordAssembler {
             batch.environmentId(),
             batch.eventCount(),
             Arrays.copyOfRange(batch.payload(), start, end));
-    return new LogRecord.Fragment(createStamp(), part, start, payloadLength);
+    return new LogRecord.Fragment(
+        createStamp(),
+        part,
+        start,
+        payloadLength,
+        end == payloadLength ? environments.takeEntries(batchCount, List.of()) : List.of());
   }
 
   private Batch takeBatch() {
@@ -119,6 +138,7 @@ final class RecordAssembler {
     sequence += batch.eventCount();
     checksum = RunningChecksum.extendChecksum(checksum, batch);
     batchCount++;
+    environments.countBatch(batch, batchCount);
     return batch;
   }
 

@@ -2,21 +2,25 @@ package dev.baton.log.write;
 
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
+import dev.baton.log.format.EnvironmentEntry;
 import dev.baton.log.format.IdRun;
 import dev.baton.log.state.PartitionState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the deduplication window into the log in paced slices, so that the recovery start
- * advances. A snapshot begins in each new segment. Later ones wait for the interval, and until the
- * log that they release is several times their own size. A burst starts one early, because a disk
- * that fills up can be trimmed only to the last snapshot. Confined to the writer's loop.
+ * Copies the deduplication window and the environment table into the log in paced slices, so that
+ * the recovery start advances. A snapshot begins in each new segment. Later ones wait for the
+ * interval, and until the log that they release is several times their own size. A burst starts one
+ * early, because a disk that fills up can be trimmed only to the last snapshot. Confined to the
+ * writer's loop.
  */
 final class SnapshotSchedule {
   private static final long SLICE_INTERVAL_MS = 100;
   private static final int MAX_SLICE_COUNT = 75;
   private static final int MIN_SLICE_ID_COUNT = 1024;
+  private static final int IDS_PER_ENTRY =
+      Math.ceilDiv(EnvironmentEntry.ENCODED_BYTES, BinaryFields.BATCH_ID_BYTES);
   private static final int MIN_RELEASED_BYTES_PER_ID = 4 * BinaryFields.BATCH_ID_BYTES;
 
   /** Limits early snapshots to 1/64 of the log's bytes. */
@@ -27,6 +31,11 @@ final class SnapshotSchedule {
   /** What a record costs to keep and to replay beyond its batches, so that heartbeats count too. */
   private static final int RECORD_COST_BYTES = 4096;
 
+  /** What one group carries of a snapshot. */
+  record Slice(List<IdRun> runs, List<EnvironmentEntry> environments) {
+    static final Slice EMPTY = new Slice(List.of(), List.of());
+  }
+
   private final WriterContext context;
   private final PartitionState state;
   private Position recoveryStart;
@@ -34,6 +43,7 @@ final class SnapshotSchedule {
   /** The confirmed end when the snapshot in progress began, or null between snapshots. */
   private @Nullable Position snapshotStart;
 
+  private List<EnvironmentEntry> remainingEntries = List.of();
   private long nextIndex;
   private long endIndex;
   private long nextSliceMs;
@@ -61,6 +71,7 @@ final class SnapshotSchedule {
     snapshotStart = state.end();
     endIndex = state.window().endIndex();
     nextIndex = 0;
+    remainingEntries = state.environments().copyEntries(0);
     nextSliceMs = nowMs;
     nextSnapshotMs = nowMs + context.random().nextLong(intervalMs * 3 / 4, intervalMs * 5 / 4);
     batchBytesSinceStart = 0;
@@ -71,15 +82,17 @@ final class SnapshotSchedule {
     batchBytesSinceStart += byteCount;
   }
 
-  /** Returns the IDs that the next group must carry; usually none. */
-  List<IdRun> takeSlice(long nowMs) {
+  /** Returns what the next group must carry; usually nothing. */
+  Slice takeSlice(long nowMs) {
     recordCountSinceStart++;
     int idCount = state.window().idCount();
-    if (snapshotStart == null && isSnapshotDue(nowMs, idCount)) {
+    if (snapshotStart == null
+        && isSnapshotDue(
+            nowMs, idCount + (long) IDS_PER_ENTRY * state.environments().entryCount())) {
       beginSnapshot(nowMs);
     }
     if (snapshotStart == null || nowMs < nextSliceMs) {
-      return List.of();
+      return Slice.EMPTY;
     }
     int maxIdCount = context.limits().maxGroupBytes() / 2 / BinaryFields.BATCH_ID_BYTES;
     List<IdRun> slice =
@@ -90,11 +103,14 @@ final class SnapshotSchedule {
                 Math.min(maxIdCount, Math.max(MIN_SLICE_ID_COUNT, idCount / MAX_SLICE_COUNT)));
     nextIndex = slice.isEmpty() ? endIndex : slice.getLast().endIndex();
     nextSliceMs = nowMs + SLICE_INTERVAL_MS;
-    if (nextIndex >= endIndex) {
+    int entryCount = Math.min(remainingEntries.size(), maxIdCount / 2 / IDS_PER_ENTRY);
+    List<EnvironmentEntry> entries = remainingEntries.subList(0, entryCount);
+    remainingEntries = List.copyOf(remainingEntries.subList(entryCount, remainingEntries.size()));
+    if (nextIndex >= endIndex && remainingEntries.isEmpty()) {
       recoveryStart = snapshotStart;
       snapshotStart = null;
     }
-    return slice;
+    return new Slice(slice, entries);
   }
 
   private boolean isSnapshotDue(long nowMs, long idCount) {

@@ -1,6 +1,7 @@
 package dev.baton.log.write;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.FeatureGate;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.RouteStore;
 import dev.baton.log.route.Segment;
@@ -25,7 +26,8 @@ public record WriterContext(
     SegmentStores stores,
     RouteStore routes,
     Function<String, Guard> retirementGuards,
-    WriterLimits limits) {
+    WriterLimits limits,
+    FeatureGate features) {
   /** Runs {@code operation} on a reader of {@code segment}, and then closes the reader. */
   public <T> CompletableFuture<T> useReader(
       Segment segment, Function<SegmentReader, CompletableFuture<T>> operation) {

@@ -27,7 +27,11 @@ class RecordCodecTest {
           new LogRecord.Group(STAMP, List.of(), List.of()),
           new LogRecord.Group(
               STAMP, List.of(BATCH, BATCH), List.of(new IdRun(14, 15, new long[] {16, 17}))),
-          new LogRecord.Fragment(STAMP, BATCH, 18, 20),
+          new LogRecord.Fragment(STAMP, BATCH, 18, 20, List.of()),
+          new LogRecord.Fragment(
+              STAMP, BATCH, 18, 20, List.of(new EnvironmentEntry(1, 2, 3, 4, 5))),
+          new LogRecord.Group(
+              STAMP, List.of(BATCH), List.of(), List.of(new EnvironmentEntry(1, 2, 3, 4, 5))),
           new LogRecord.Marker(STAMP, Segment.ofOpen(SEGMENT, "grün", "ingest-1")));
 
   @Test
@@ -58,14 +62,14 @@ class RecordCodecTest {
   @Test
   void newerVersionIsNotCorruption() {
     byte[] bytes = RecordCodec.encodeRecord(RECORDS.getFirst());
-    bytes[0] = 2;
+    bytes[0] = 3;
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, bytes.length - Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, (int) crc.getValue());
 
     assertThatThrownBy(() -> decodeBytes(bytes))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
   }
 
   private static LogRecord decodeBytes(byte[] bytes) {

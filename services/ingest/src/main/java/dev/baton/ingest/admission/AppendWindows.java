@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
-import dev.baton.log.PartitionedLog;
+import dev.baton.log.BatchId;
 import dev.baton.log.Position;
+import dev.baton.log.map.FencedLog;
+import dev.baton.log.map.StaleMapException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,7 +27,7 @@ import java.util.concurrent.TimeoutException;
  * order of arrival, so when it is the bottleneck a backlog must wait here, where it delays no other
  * environment. Thread-safe; the {@link RequestMemoryPool} bounds the waiting batches.
  */
-public final class AppendWindows {
+public final class AppendWindows implements FencedLog {
   /** At an ack latency of 50 ms, this allows about 170,000 events/s per node and partition. */
   static final int WINDOW_BYTES = 1 << 20;
 
@@ -40,39 +43,52 @@ public final class AppendWindows {
     long usedBytes;
   }
 
-  private final PartitionedLog log;
+  private final FencedLog log;
   private final Map<Key, Window> windows = new HashMap<>();
 
-  public AppendWindows(PartitionedLog log) {
+  public AppendWindows(FencedLog log) {
     this.log = log;
   }
 
   /** Fails with a 429 if the batch was never sent, and with a 503 if it may have been stored. */
-  public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+  @Override
+  public CompletableFuture<Position> appendBatch(
+      int partition, Batch batch, long mapVersion, long timeoutMs) {
     long deadlineMs = ThreadEventLoop.readMonotonicMs() + timeoutMs;
     Key key = new Key(batch.environmentId(), partition);
     return reserveBytes(key, batch.payload().length)
         .completeOnTimeout(false, timeoutMs - MIN_APPEND_TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .thenCompose(isAdmitted ->
             isAdmitted
-                ? sendBatch(key, batch, deadlineMs - ThreadEventLoop.readMonotonicMs())
+                ? sendBatch(key, batch, mapVersion, deadlineMs - ThreadEventLoop.readMonotonicMs())
                 : CompletableFuture.failedFuture(
                     new BatonException(
                         ErrorCode.THROTTLED,
                         "the environment sends more than partition " + partition + " confirms")));
   }
 
-  private CompletableFuture<Position> sendBatch(Key key, Batch batch, long timeoutMs) {
+  @Override
+  public CompletableFuture<Lookup> findBatch(
+      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+    return log.findBatch(partition, environmentId, id, mapVersion, timeoutMs);
+  }
+
+  private CompletableFuture<Position> sendBatch(
+      Key key, Batch batch, long mapVersion, long timeoutMs) {
     // After a pause of the process, an expired batch could arrive outside the deduplication window.
     CompletableFuture<Position> appended =
         timeoutMs > 0
-            ? log.appendBatch(key.partition(), batch, timeoutMs)
+            ? log.appendBatch(key.partition(), batch, mapVersion, timeoutMs)
             : CompletableFuture.failedFuture(new TimeoutException());
     return appended.handle((position, failure) -> {
       releaseBytes(key, batch.payload().length);
       if (failure != null) {
-        throw new UnavailableException(
-            "partition " + key.partition() + " did not confirm the batch; send it again", failure);
+        throw Futures.unwrapCause(failure) instanceof BatonException refusal
+                && (refusal instanceof StaleMapException || refusal.code() == ErrorCode.THROTTLED)
+            ? refusal
+            : new UnavailableException(
+                "partition " + key.partition() + " did not confirm the batch; send it again",
+                failure);
       }
       return position;
     });

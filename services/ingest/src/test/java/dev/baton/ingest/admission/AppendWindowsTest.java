@@ -30,10 +30,10 @@ class AppendWindowsTest {
   @Test
   void backlogWaitsInOrderAndDelaysNoOtherEnvironmentOrPartition() {
     for (int id = 0; id < 4; id++) {
-      windows.appendBatch(0, createBatch(id, 1), TIMEOUT_MS);
+      windows.appendBatch(0, createBatch(id, 1), 0, TIMEOUT_MS);
     }
-    windows.appendBatch(0, createBatch(10, 2), TIMEOUT_MS);
-    windows.appendBatch(1, createBatch(11, 1), TIMEOUT_MS);
+    windows.appendBatch(0, createBatch(10, 2), 0, TIMEOUT_MS);
+    windows.appendBatch(1, createBatch(11, 1), 0, TIMEOUT_MS);
     assertThat(listSentIds()).containsExactly(0L, 1L, 10L, 11L);
 
     log.appends.get(0).result().complete(new Position(1, 1));
@@ -44,12 +44,12 @@ class AppendWindowsTest {
 
   @Test
   void batchThatWaitsTooLongIsRefusedAndNeverSent() {
-    windows.appendBatch(0, createBatch(0, 1), TIMEOUT_MS);
-    windows.appendBatch(0, createBatch(1, 1), TIMEOUT_MS);
-    assertThatThrownBy(() -> Futures.awaitResult(windows.appendBatch(0, createBatch(2, 1), 550)))
+    windows.appendBatch(0, createBatch(0, 1), 0, TIMEOUT_MS);
+    windows.appendBatch(0, createBatch(1, 1), 0, TIMEOUT_MS);
+    assertThatThrownBy(() -> Futures.awaitResult(windows.appendBatch(0, createBatch(2, 1), 0, 550)))
         .isInstanceOfSatisfying(
             BatonException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.THROTTLED));
-    windows.appendBatch(0, createBatch(3, 1), TIMEOUT_MS);
+    windows.appendBatch(0, createBatch(3, 1), 0, TIMEOUT_MS);
     log.appends.getFirst().result().complete(new Position(1, 1));
     assertThat(listSentIds()).containsExactly(0L, 1L, 3L);
   }
@@ -57,7 +57,7 @@ class AppendWindowsTest {
   @Test
   void expiredBatchIsNeverSent() {
     assertThatThrownBy(
-            () -> Futures.awaitResult(windows.appendBatch(0, createBatch(0, 1), -60_000)))
+            () -> Futures.awaitResult(windows.appendBatch(0, createBatch(0, 1), 0, -60_000)))
         .isInstanceOf(UnavailableException.class);
     assertThat(log.appends).isEmpty();
   }

@@ -11,6 +11,7 @@ import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
 import dev.baton.logclient.protocol.AppendReply;
 import dev.baton.logclient.protocol.AppendRequest;
+import dev.baton.logclient.protocol.MapCondition;
 import dev.baton.logclient.protocol.SendOrder;
 import dev.baton.logclient.protocol.WriterMethods;
 import java.util.ArrayList;
@@ -77,7 +78,12 @@ class DeduplicationTest {
   void requestDeliveredAfterTheWindowHasPassedIsRefused() {
     History.Submission first = scenario.appendBatch("ingest-1");
     AppendRequest late =
-        new AppendRequest(Scenario.PARTITION, new SendOrder(7, 0, false), 2_000, first.batch);
+        new AppendRequest(
+            MapCondition.INITIAL,
+            Scenario.PARTITION,
+            new SendOrder(7, 0, false),
+            2_000,
+            first.batch);
     scenario.simulation.advanceTime(20 * MINUTE_MS);
 
     AppendReply reply =

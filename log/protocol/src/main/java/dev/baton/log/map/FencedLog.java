@@ -1,0 +1,39 @@
+package dev.baton.log.map;
+
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.Position;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log for callers that follow a {@link PartitionMap}. Each call is held and retried as in
+ * {@code PartitionedLog}, and fails with {@link StaleMapException} if the partition lacks the batch
+ * and its fence for the environment is above {@code mapVersion}. Thread-safe and non-blocking.
+ */
+public interface FencedLog {
+  /**
+   * The answer to a lookup.
+   *
+   * @param position null if the partition lacks the batch
+   * @param logTimeMs the partition's log time, at which the fence is durable
+   */
+  record Lookup(@Nullable Position position, long logTimeMs) {}
+
+  /** Appends {@code batch}, unless a rate limit refuses it with {@code ErrorCode.THROTTLED}. */
+  CompletableFuture<Position> appendBatch(
+      int partition, Batch batch, long mapVersion, long timeoutMs);
+
+  /** Durably raises the fence to {@code mapVersion}, and then looks for the batch {@code id}. */
+  CompletableFuture<Lookup> findBatch(
+      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs);
+
+  /**
+   * Durably raises the fence to {@code mapVersion}, and completes with the partition's log time.
+   */
+  default CompletableFuture<Long> raiseFence(
+      int partition, int environmentId, long mapVersion, long timeoutMs) {
+    return findBatch(partition, environmentId, new BatchId(0, 0), mapVersion, timeoutMs)
+        .thenApply(Lookup::logTimeMs);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.baton.log.write;
+
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.log.Batch;
+import dev.baton.log.format.EnvironmentEntry;
+import dev.baton.log.state.EnvironmentTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * The changes of a writer to its partition's {@link EnvironmentTable}, which run ahead of the
+ * confirmed table. Confined to the writer's loop.
+ */
+final class EnvironmentChanges {
+  /** It is logged once the partition has {@code minBatchCount} batches: all accepted before it. */
+  private record Fence(int environmentId, long mapVersion, long minBatchCount) {}
+
+  private final FeatureGate features;
+  private final EnvironmentTable confirmed;
+  private final Map<Integer, EnvironmentEntry> assembledEntries = new HashMap<>();
+  private final Map<Integer, EnvironmentEntry> unloggedEntries = new LinkedHashMap<>();
+  private final Map<Integer, Long> acceptedVersions = new HashMap<>();
+  private final Queue<Fence> unloggedFences = new ArrayDeque<>();
+  private boolean isCounting;
+
+  EnvironmentChanges(FeatureGate features, EnvironmentTable confirmed) {
+    this.features = features;
+    this.confirmed = confirmed;
+    // The previous writer may have seen a feature level that this node has not.
+    isCounting = confirmed.entryCount() > 0;
+  }
+
+  /** Returns the environment's fence, which may be unconfirmed. */
+  long getMapVersion(int environmentId) {
+    Long accepted = acceptedVersions.get(environmentId);
+    return accepted != null ? accepted : confirmed.getEntry(environmentId).mapVersion();
+  }
+
+  void raiseFence(int environmentId, long mapVersion, long minBatchCount) {
+    if (mapVersion > getMapVersion(environmentId)) {
+      acceptedVersions.put(environmentId, mapVersion);
+      unloggedFences.add(new Fence(environmentId, mapVersion, minBatchCount));
+    }
+  }
+
+  boolean hasUnloggedFence() {
+    return !unloggedFences.isEmpty();
+  }
+
+  /** Counts {@code batch}, with which the partition has {@code batchCount} batches. */
+  void countBatch(Batch batch, long batchCount) {
+    isCounting = isCounting || features.isEnabled(Feature.USAGE);
+    if (isCounting) {
+      EnvironmentEntry entry = getEntry(batch.environmentId());
+      putEntry(
+          new EnvironmentEntry(
+              entry.environmentId(),
+              batchCount,
+              entry.mapVersion(),
+              entry.eventCount() + batch.eventCount(),
+              entry.byteCount() + batch.payload().length));
+    }
+  }
+
+  /** Returns the entries of the record with which the partition has {@code batchCount} batches. */
+  List<EnvironmentEntry> takeEntries(long batchCount, List<EnvironmentEntry> snapshotSlice) {
+    while (hasUnloggedFence() && unloggedFences.element().minBatchCount() <= batchCount) {
+      Fence fence = unloggedFences.remove();
+      EnvironmentEntry entry = getEntry(fence.environmentId());
+      putEntry(
+          new EnvironmentEntry(
+              entry.environmentId(),
+              batchCount,
+              fence.mapVersion(),
+              entry.eventCount(),
+              entry.byteCount()));
+    }
+    List<EnvironmentEntry> entries = new ArrayList<>(unloggedEntries.values());
+    entries.addAll(snapshotSlice);
+    unloggedEntries.clear();
+    return entries;
+  }
+
+  private EnvironmentEntry getEntry(int environmentId) {
+    EnvironmentEntry entry = assembledEntries.get(environmentId);
+    return entry != null ? entry : confirmed.getEntry(environmentId);
+  }
+
+  private void putEntry(EnvironmentEntry entry) {
+    assembledEntries.put(entry.environmentId(), entry);
+    unloggedEntries.put(entry.environmentId(), entry);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.baton.writer;
+
+import dev.baton.common.Futures;
+import dev.baton.common.MemoryPool;
+import dev.baton.log.Batch;
+import dev.baton.log.Position;
+import dev.baton.log.format.BinaryFields;
+import dev.baton.log.write.PartitionWriter;
+import dev.baton.logclient.protocol.AppendReply;
+import dev.baton.logclient.protocol.AppendRequest;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the appends and lookups of producers to this node's writers. Confined to the host's loop.
+ */
+final class AppendEndpoint {
+  private static final long MAX_UNCONFIRMED_BYTES = MemoryPool.UNCONFIRMED_BATCHES.limitBytes();
+  private static final long MAX_REQUEST_AGE_MS = 30_000;
+
+  /**
+   * Bounds for how long a deposed writer can tell a query's coordinator that its map is current.
+   */
+  private static final long MAX_LOOKUP_STALL_MS = 3_000;
+
+  private final SupervisorContext host;
+  private final RateLimits limits;
+  private final IntFunction<Optional<PartitionAgent.Writing>> writers;
+  private long unconfirmedBytes;
+  private long maxIdCountPerWindow = Long.MAX_VALUE;
+
+  AppendEndpoint(
+      SupervisorContext host,
+      RateLimits limits,
+      IntFunction<Optional<PartitionAgent.Writing>> writers) {
+    this.host = host;
+    this.limits = limits;
+    this.writers = writers;
+  }
+
+  void setWindowLimit(long idCount) {
+    maxIdCountPerWindow = idCount;
+  }
+
+  CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
+    int partition = request.partition();
+    PartitionAgent.Writing writing = writers.apply(partition).orElse(null);
+    if (writing == null) {
+      return CompletableFuture.completedFuture(
+          createRetry(partition, host.nodeName() + " is not writing partition " + partition));
+    }
+    String refusal = findRefusal(writing, request);
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(createRetry(partition, refusal));
+    }
+    CompletableFuture<AppendReply> reply =
+        writing
+            .writer()
+            .findAck(request.batch().id())
+            .map(ack -> toReply(writing, ack))
+            .orElseGet(() -> handleUnknownBatch(writing, request));
+    if (!reply.isCompletedExceptionally()) {
+      writing.senders().recordAccepted(request.order());
+    }
+    return reply.exceptionally(failure ->
+        createRetry(partition, String.valueOf(Futures.unwrapCause(failure).getMessage())));
+  }
+
+  private CompletableFuture<AppendReply> handleUnknownBatch(
+      PartitionAgent.Writing writing, AppendRequest request) {
+    Batch batch = request.batch();
+    PartitionWriter writer = writing.writer();
+    if (request.condition().version() < writer.getMapVersion(batch.environmentId())) {
+      return declineBatch(writing, AppendReply.Declined.Cause.STALE_MAP, "");
+    }
+    if (request.condition().isLookup()) {
+      return writer
+          .raiseFence(batch.environmentId(), request.condition().version())
+          .thenCompose(_ -> declineBatch(writing, AppendReply.Declined.Cause.LOOKUP, ""));
+    }
+    String exceededLimit = limits.findRefusal(request.partition(), batch);
+    if (exceededLimit != null) {
+      return declineBatch(writing, AppendReply.Declined.Cause.THROTTLED, exceededLimit);
+    }
+    int byteCount = BinaryFields.measureBatch(batch);
+    unconfirmedBytes += byteCount;
+    CompletableFuture<Position> ack = writer.appendBatch(batch);
+    if (!ack.isCompletedExceptionally()) {
+      limits.chargeBatch(request.partition(), batch);
+    }
+    return toReply(writing, ack.whenComplete((_, _) -> unconfirmedBytes -= byteCount));
+  }
+
+  private @Nullable String findRefusal(PartitionAgent.Writing writing, AppendRequest request) {
+    if (getLogTimeMs(writing) - request.logTimeMs() > MAX_REQUEST_AGE_MS) {
+      return "the request may be from before a pause";
+    }
+    if (!writing.senders().isInOrder(request.order())) {
+      return "an earlier batch was refused";
+    }
+    if (writing.state().window().containsId(request.batch().id())) {
+      return null;
+    }
+    if (request.condition().isLookup()) {
+      return writing.writer().measureStallMs() > MAX_LOOKUP_STALL_MS
+          ? "the log does not confirm the appends of " + host.nodeName()
+          : null;
+    }
+    if (unconfirmedBytes >= MAX_UNCONFIRMED_BYTES) {
+      return "the writers' queues on " + host.nodeName() + " are full";
+    }
+    if (writing.state().window().idCount() >= maxIdCountPerWindow) {
+      return "the deduplication windows on "
+          + host.nodeName()
+          + " are full; send larger batches, or add ingest nodes or heap";
+    }
+    return null;
+  }
+
+  private AppendReply createRetry(int partition, String reason) {
+    return new AppendReply.Retry(
+        writers.apply(partition).map(AppendEndpoint::getLogTimeMs).orElse(0L),
+        host.directory().getOwnership(partition),
+        reason);
+  }
+
+  private static CompletableFuture<AppendReply> toReply(
+      PartitionAgent.Writing writing, CompletableFuture<Position> ack) {
+    return ack.thenApply(position -> new AppendReply.Acked(getLogTimeMs(writing), position));
+  }
+
+  private static CompletableFuture<AppendReply> declineBatch(
+      PartitionAgent.Writing writing, AppendReply.Declined.Cause cause, String reason) {
+    return CompletableFuture.completedFuture(
+        new AppendReply.Declined(getLogTimeMs(writing), cause, reason));
+  }
+
+  private static long getLogTimeMs(PartitionAgent.Writing writing) {
+    return writing.state().stamp().logTimeMs();
+  }
+}

@@ -1,0 +1,37 @@
+package dev.baton.writer;
+
+/**
+ * A rate limit that admits a batch of any size while it has tokens, and then repays the debt. Not
+ * thread-safe.
+ */
+final class TokenBucket {
+  private static final double BURST_SECONDS = 2;
+
+  private double tokensPerSecond;
+  private double tokenCount = Double.POSITIVE_INFINITY;
+  private long refillMs;
+
+  boolean hasTokens(double newTokensPerSecond, long nowMs) {
+    tokensPerSecond = newTokensPerSecond;
+    refillTokens(nowMs);
+    return tokenCount > 0;
+  }
+
+  void takeTokens(long count) {
+    tokenCount -= count;
+  }
+
+  /** Returns whether it equals a new bucket. */
+  boolean isFull(long nowMs) {
+    refillTokens(nowMs);
+    return tokenCount >= BURST_SECONDS * tokensPerSecond;
+  }
+
+  private void refillTokens(long nowMs) {
+    tokenCount =
+        Math.min(
+            BURST_SECONDS * tokensPerSecond,
+            tokenCount + tokensPerSecond * (nowMs - refillMs) / 1_000);
+    refillMs = nowMs;
+  }
+}
