@@ -14,11 +14,11 @@
 #define PARTITION_COUNT 3
 
 /* What a writer has accepted, confirmed, or left behind. A fence refuses all lower versions. */
-typedef State {
+typedef Prefix {
   bool hasBatch;
   byte fence
 }
-State accepted[PARTITION_COUNT], confirmed[PARTITION_COUNT], deposed[PARTITION_COUNT];
+Prefix accepted[PARTITION_COUNT], confirmed[PARTITION_COUNT], deposed[PARTITION_COUNT];
 /* The fence that precedes an unconfirmed batch in the log. */
 byte fenceBeforeBatch[PARTITION_COUNT];
 
@@ -48,6 +48,12 @@ bool isExpired;
 #define acceptsVersion(p, v) true
 #else
 #define acceptsVersion(p, v) (v >= accepted[p].fence)
+#endif
+
+#ifdef BROKEN_PRUNE_WITHOUT_FENCE
+#define isPrunable(v) true
+#else
+#define isPrunable(v) (confirmed[owner[v]].fence > v)
 #endif
 
 /* A coordinator whose map lacks the batch's partition finds a higher fence on one that it has. */
@@ -107,11 +113,7 @@ end:
   }
   :: d_step { oldestVersion < latestVersion -> raiseFence(owner[oldestVersion], latestVersion) }
   :: d_step { /* One deduplication window after its fence, a version leaves the map. */
-    oldestVersion < latestVersion
-#ifndef BROKEN_PRUNE_WITHOUT_FENCE
-      && confirmed[owner[oldestVersion]].fence > oldestVersion
-#endif
-    ->
+    oldestVersion < latestVersion && isPrunable(oldestVersion) ->
     isExpired = isExpired || confirmed[owner[oldestVersion]].hasBatch;
     oldestVersion++
   }

@@ -9,6 +9,8 @@ import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
+import dev.baton.log.map.MappedAppender;
+import dev.baton.log.map.PartitionMap;
 import dev.baton.log.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * What producers sent and were told, and what readers saw. It checks the promises as named
@@ -25,10 +28,13 @@ import java.util.concurrent.CompletableFuture;
  */
 final class History {
   private static final long TIMEOUT_MS = 5_000;
+  private static final int UNKNOWN_PARTITION = -1;
 
   /** One batch through all of its resends. */
   static final class Submission {
-    final int partition;
+    /** {@link #UNKNOWN_PARTITION} for a batch that follows a map, until it is acked or read. */
+    int partition;
+
     final Batch batch;
     final long firstSentMs;
     long ackedMs = Long.MAX_VALUE;
@@ -55,40 +61,65 @@ final class History {
 
   private final Simulation simulation;
   private final List<Submission> submissions = new ArrayList<>();
+  private final List<Submission> directSubmissions = new ArrayList<>();
   private final Map<Integer, PartitionHistory> partitions = new TreeMap<>();
 
   History(Simulation simulation) {
     this.simulation = simulation;
   }
 
+  /** Returns the batches that were sent to a given partition. */
   List<Submission> submissions() {
-    return submissions;
+    return directSubmissions;
   }
 
   Submission sendNewBatch(PartitionedLog log, int partition, int payloadBytes) {
+    Submission submission = createSubmission(partition, 1, payloadBytes);
+    resendBatch(log, submission);
+    submission.onlySender = log;
+    return submission;
+  }
+
+  Submission createMappedSubmission(int environmentId, int payloadBytes) {
+    return createSubmission(UNKNOWN_PARTITION, environmentId, payloadBytes);
+  }
+
+  void sendMappedBatch(
+      MappedAppender appender, Supplier<PartitionMap> maps, Submission submission) {
+    appender
+        .appendBatch(maps, submission.batch, TIMEOUT_MS)
+        .whenComplete((_, failure) -> checkFailure(failure))
+        .thenAccept(ack -> {
+          recordPartition(submission, ack.partition());
+          recordAck(submission, ack.position());
+        });
+  }
+
+  List<LoggedBatch> listLoggedBatches(int partition) {
+    return getPartition(partition).log;
+  }
+
+  private Submission createSubmission(int partition, int environmentId, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     simulation.random().nextBytes(payload);
     Batch batch =
         new Batch(
             new BatchId(simulation.random().nextLong(), submissions.size()),
-            1,
+            environmentId,
             simulation.random().nextInt(4),
             payload);
     Submission submission = new Submission(partition, batch, simulation.nowMs());
     submissions.add(submission);
-    resendBatch(log, submission);
-    submission.onlySender = log;
+    if (partition != UNKNOWN_PARTITION) {
+      directSubmissions.add(submission);
+    }
     return submission;
   }
 
   CompletableFuture<Void> resendBatch(PartitionedLog log, Submission submission) {
     submission.onlySender = null;
     return log.appendBatch(submission.partition, submission.batch, TIMEOUT_MS)
-        .whenComplete((_, failure) ->
-            simulation.checkInvariant(
-                "FailuresAreRetryable",
-                failure == null || Futures.unwrapCause(failure) instanceof UnavailableException,
-                () -> String.valueOf(failure)))
+        .whenComplete((_, failure) -> checkFailure(failure))
         .thenAccept(position -> recordAck(submission, position));
   }
 
@@ -102,6 +133,7 @@ final class History {
     for (LoggedBatch logged : result.batches()) {
       if (index == history.log.size()) {
         extendLog(history, logged);
+        recordPartition(getSubmission(logged), partition);
       }
       LoggedBatch expected = history.log.get(index++);
       simulation.checkInvariant(
@@ -140,6 +172,26 @@ final class History {
           () -> submission.batch.id() + " was acked at " + submission.lowestAck);
     }
     partitions.values().forEach(this::checkOrder);
+  }
+
+  private void checkFailure(Throwable failure) {
+    simulation.checkInvariant(
+        "FailuresAreRetryable",
+        failure == null || Futures.unwrapCause(failure) instanceof UnavailableException,
+        () -> String.valueOf(failure));
+  }
+
+  private void recordPartition(Submission submission, int partition) {
+    simulation.checkInvariant(
+        "BatchHasOnePartition",
+        submission.partition == UNKNOWN_PARTITION || submission.partition == partition,
+        () ->
+            submission.batch.id()
+                + " is in partitions "
+                + submission.partition
+                + " and "
+                + partition);
+    submission.partition = partition;
   }
 
   private void recordAck(Submission submission, Position position) {

@@ -33,14 +33,16 @@ class LogSimulationTest {
         new SimulatedCluster(
             simulation,
             simulation.random().nextInt(3, 5),
-            simulation.random().nextInt(1, 3),
+            simulation.random().nextInt(1, 4),
             SimulatedCluster.SMALL_LIMITS);
     Workload workload = new Workload(cluster);
     RandomController controller = new RandomController(cluster, workload);
     FaultInjector faults = new FaultInjector(cluster, workload);
+    RangeMoves moves = new RangeMoves(cluster, workload.history());
     workload.startProducers(
         cluster.listNodeNames(), simulation.drawElement(List.of(60, 200, 200, 3_000)));
     simulation.advanceTime(FAULT_PHASE_MS);
+    moves.stop();
     faults.stop();
     controller.stop();
     workload.stopProducers();
@@ -49,12 +51,15 @@ class LogSimulationTest {
         () ->
             IntStream.range(0, cluster.partitionCount())
                 .allMatch(partition -> hasConverged(cluster, partition)));
+    moves.resendBatches();
+
     PartitionedLog log = cluster.getNode(simulation.drawElement(cluster.ingestNames())).log();
     workload.history().submissions().stream()
         .filter(_ -> simulation.drawBoolean(0.3))
         .toList()
         .forEach(submission -> workload.history().resendBatch(log, submission));
     workload.finishAndCheck();
+    moves.checkUsage();
     return simulation.taskCount() + " " + cluster.getTable(Tables.ROUTES).listValues();
   }
 

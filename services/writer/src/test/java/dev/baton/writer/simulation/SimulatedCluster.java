@@ -2,7 +2,6 @@ package dev.baton.writer.simulation;
 
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
-import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.Route;
@@ -61,7 +60,7 @@ public final class SimulatedCluster {
   /** One incarnation of a process; {@code writers} is null unless it is an ingest node. */
   public record Node(
       SimulatedProcess process,
-      PartitionedLog log,
+      RemotePartitionedLog log,
       PartitionSupervisor writers,
       NodeHealth health) {}
 
