@@ -142,7 +142,17 @@ final class BenchCommand implements Callable<Integer> {
           RemoteGenerator.acceptGenerators(
               Endpoint.parse(listenAddress), client.file().adminToken(), generatorCount);
     }
-    return new Benchmark(client, settings, BenchCommand::printMessage).runBenchmark(generators);
+    Benchmark benchmark = new Benchmark(client, settings, BenchCommand::printMessage);
+    BenchmarkReport report = null;
+    try {
+      report = benchmark.runBenchmark(generators);
+      return report;
+    } finally {
+      if (cluster.hasCluster()) {
+        RunCleanup.deleteEnvironments(
+            client, benchmark.listEnvironments(), report == null ? null : report.probes());
+      }
+    }
   }
 
   private static void printMessage(String message) {

@@ -2,6 +2,7 @@ package dev.baton.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.client.ApiClient;
+import dev.baton.common.InvalidInputException;
 import dev.baton.controller.environment.EnvironmentRequest;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Creates environments and manages their keys. */
+/** Creates, limits and deletes environments, and manages their keys. */
 @Command(
     name = "environment",
-    description = "Create environments, and rotate and revoke their keys.")
+    description = "Create, limit and delete environments, and rotate and revoke their keys.")
 public final class EnvironmentCommand {
   private static final String PATH = "/admin/environments";
 
@@ -53,9 +54,69 @@ public final class EnvironmentCommand {
   @Command(name = "list", description = "List the environments.")
   void listEnvironments(@Mixin ClusterOptions cluster) {
     AdminOutput.printReply(
+        cluster, cluster.connectAdmin().get(PATH), EnvironmentCommand::printEnvironments);
+  }
+
+  @Command(
+      name = "update",
+      description = "Set an environment's limits. Events beyond them are erased, the oldest first.")
+  void updateEnvironment(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--retention-seconds",
+              paramLabel = "SECONDS",
+              description = "How long events are kept after their arrival; 0 for no limit.")
+          @Nullable Long retentionSeconds,
+      @Option(
+              names = "--max-stored-bytes",
+              paramLabel = "BYTES",
+              description = "The size of one copy of its events; 0 for no limit.")
+          @Nullable Long maxStoredBytes) {
+    record Patch(@Nullable Long retentionSeconds, @Nullable Long maxStoredBytes) {}
+    if (retentionSeconds == null && maxStoredBytes == null) {
+      throw new InvalidInputException("give --retention-seconds or --max-stored-bytes");
+    }
+    AdminOutput.printReply(
         cluster,
-        cluster.connectAdmin().get(PATH),
-        environments -> AdminOutput.printTable(environments, "name", "partitions"));
+        cluster.connectAdmin().patch(formatPath(name), new Patch(retentionSeconds, maxStoredBytes)),
+        environment -> printEnvironments(List.of(environment)));
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete an environment with its keys, rules and events. This cannot be undone.")
+  void deleteEnvironment(
+      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name) {
+    requestDeletion(cluster, formatPath(name));
+  }
+
+  @Command(
+      name = "delete-dataset",
+      description = "Delete a dataset's rules and its events up to now. This cannot be undone.")
+  void deleteDataset(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "DATASET") String dataset) {
+    requestDeletion(cluster, formatPath(name) + "/datasets/" + ApiClient.encodeSegment(dataset));
+  }
+
+  @Command(
+      name = "list-deletions",
+      description = "Show whether deleted events have been erased from all query nodes.")
+  void listDeletions(@Mixin ClusterOptions cluster) {
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().get("/admin/deletions"),
+        deletions ->
+            AdminOutput.printTable(
+                deletions,
+                "environment",
+                "dataset",
+                "state",
+                "request_time",
+                "completion_time",
+                "pending_nodes"));
   }
 
   @Command(name = "list-keys", description = "List the IDs of an environment's keys, oldest first.")
@@ -98,5 +159,19 @@ public final class EnvironmentCommand {
 
   private static void printKeys(JsonNode environment) {
     AdminOutput.printTable(environment.path("keys"), "id", "kind");
+  }
+
+  private static void printEnvironments(Iterable<JsonNode> environments) {
+    AdminOutput.printTable(
+        environments, "name", "partitions", "retention_seconds", "max_stored_bytes");
+  }
+
+  private static void requestDeletion(ClusterOptions cluster, String path) {
+    AdminOutput.printReply(
+        cluster,
+        cluster.connectAdmin().delete(path),
+        _ ->
+            System.out.println(
+                "Deleted. \"baton environment list-deletions\" shows when the events have been erased."));
   }
 }

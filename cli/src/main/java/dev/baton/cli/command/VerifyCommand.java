@@ -77,10 +77,7 @@ final class VerifyCommand implements Callable<Integer> {
           "%s checking the history%s%n",
           Instant.now(),
           verifier.isHistoryFull() ? ", which has reached the limit of this heap" : "");
-      VerifierReport report = verifier.finishRun(consumerOutput);
-      printReport(report);
-      deleteRules(verifier);
-      exitCode.complete(report.verified() ? 0 : 1);
+      exitCode.complete(checkHistory(client, verifier).verified() ? 0 : 1);
     } finally {
       exitCode.complete(1);
     }
@@ -94,6 +91,19 @@ final class VerifyCommand implements Callable<Integer> {
     if (!exitCode.isDone()) {
       isStopRequested.set(true);
       Runtime.getRuntime().halt(exitCode.join());
+    }
+  }
+
+  private VerifierReport checkHistory(ClusterClient client, Verifier verifier) {
+    VerifierReport report = null;
+    try {
+      report = verifier.finishRun(consumerOutput);
+      printReport(report);
+      return report;
+    } finally {
+      if (!RunCleanup.deleteEnvironments(client, verifier.listEnvironments(), report)) {
+        deleteRules(verifier);
+      }
     }
   }
 

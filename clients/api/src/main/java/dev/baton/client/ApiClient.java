@@ -95,6 +95,10 @@ public final class ApiClient {
     return sendWithFailover("PUT", path, body, true);
   }
 
+  public JsonNode patch(String path, Object body) {
+    return sendWithFailover("PATCH", path, body, true);
+  }
+
   public JsonNode delete(String path) {
     return sendWithFailover("DELETE", path, null, false);
   }

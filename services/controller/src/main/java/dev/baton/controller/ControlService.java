@@ -7,6 +7,7 @@ import dev.baton.common.Versioned;
 import dev.baton.controller.abandon.ClusterAbandonment;
 import dev.baton.controller.api.AdminRouter;
 import dev.baton.controller.api.ClusterApi;
+import dev.baton.controller.api.DeletionApi;
 import dev.baton.controller.api.EnvironmentApi;
 import dev.baton.controller.api.LogClusterApi;
 import dev.baton.controller.api.SwitchApi;
@@ -15,7 +16,9 @@ import dev.baton.controller.cluster.ClusterObserver;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.LogClusterMonitor;
 import dev.baton.controller.cluster.NodeMonitor;
+import dev.baton.controller.environment.DatasetDeleter;
 import dev.baton.controller.environment.EnvironmentRegistry;
+import dev.baton.controller.environment.ErasureTracker;
 import dev.baton.controller.environment.KeyPropagation;
 import dev.baton.controller.placement.PlacementManager;
 import dev.baton.controller.retention.OrphanCollector;
@@ -96,13 +99,15 @@ public final class ControlService {
             metadata, stores, remover, snapshots, loop::monotonicMs, settings.minRetentionMs());
 
     AdminRouter router = new AdminRouter(node.http(), settings.adminTokenHash());
-    EnvironmentApi.addRoutes(
-        router,
+    EnvironmentRegistry environments =
         new EnvironmentRegistry(
             metadata,
             access.watchFeatures(),
             clusterSettings.partitionCount(),
-            new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions));
+            new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions);
+    EnvironmentApi.addRoutes(router, environments);
+    ErasureTracker erasures = new ErasureTracker(access);
+    new DeletionApi(environments, new DatasetDeleter(access), erasures).addRoutes(router);
     new UpgradeApi(access).addRoutes(router);
     new SwitchApi(
             switches,
@@ -144,6 +149,11 @@ public final class ControlService {
                 METRICS_INTERVAL_MS,
                 () -> true,
                 () -> metrics.updateGauges(status.get(), isLeader.getAsBoolean())),
+            new PeriodicTask(
+                "erasure-tracking",
+                ErasureTracker.INTERVAL_MS,
+                isLeader,
+                erasures::recordCompletions),
             new PeriodicTask("trimming", trimIntervalMs, isLeader, trimmer::trimLog),
             new PeriodicTask(
                 "orphan-collection",

@@ -19,6 +19,7 @@ import dev.baton.verify.api.NodePool;
 import dev.baton.verify.api.TaskGroup;
 import dev.baton.verify.check.TimeBounds;
 import dev.baton.verify.check.Violation;
+import dev.baton.verify.history.TestEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Benchmark {
   private final WorkloadModel model;
   private final SwitchRun switchRun;
   private final ProbeTimelines probes;
+  private final List<TestEnvironment> createdEnvironments = new ArrayList<>();
 
   public Benchmark(ClusterClient cluster, BenchmarkSettings settings, BenchmarkListener listener) {
     this.cluster = cluster;
@@ -59,6 +61,7 @@ public final class Benchmark {
               settings.eventsPerSecond(),
               settings.warmUpSeconds() * 2 / 3,
               settings.exportBudget() / expectedEventCount);
+      createdEnvironments.addAll(plan.environments());
       RemoteGenerator.distributePlan(generators, plan);
       if (generators.isEmpty()) {
         sources.add(new LoadGenerator(cluster, model, plan));
@@ -70,6 +73,7 @@ public final class Benchmark {
                   settings.probeInterval(),
                   Verifier.chooseProbeInterval(cluster.file().partitionCount())),
               probes)) {
+        createdEnvironments.addAll(verifier.listEnvironments());
         listener.onMessage(
             "Sending %,d events/s after %d s of warm-up"
                 .formatted(settings.eventsPerSecond(), settings.warmUpSeconds()));
@@ -92,6 +96,11 @@ public final class Benchmark {
     } finally {
       sources.forEach(LoadSource::close);
     }
+  }
+
+  /** Returns the environments that the run has created, also if it failed. */
+  public List<TestEnvironment> listEnvironments() {
+    return List.copyOf(createdEnvironments);
   }
 
   private MeasuredInterval measureInterval(long originNs, Runnable reportProgress) {

@@ -69,6 +69,7 @@ public final class Verifier implements Service {
   private final ProbeSender sender;
   private final TaskGroup timers = new TaskGroup();
   private final TaskGroup requests = new TaskGroup();
+  private final List<TestEnvironment> createdEnvironments = new ArrayList<>();
   private final List<EnvironmentProbe> probes = new ArrayList<>();
   private Set<String> earlierEvacuations = Set.of();
 
@@ -160,6 +161,10 @@ public final class Verifier implements Service {
     return buildReport(histories, consumerOutput != null);
   }
 
+  public List<TestEnvironment> listEnvironments() {
+    return List.copyOf(createdEnvironments);
+  }
+
   /** Deletes the probes' triggers and SLOs, which the jobs would otherwise evaluate for good. */
   public void deleteRules() {
     Deadline deadline = Deadline.after(DELETION_TIMEOUT);
@@ -207,9 +212,10 @@ public final class Verifier implements Service {
         new EnvironmentRequest(
             runName + "-spanning", Math.min(SPANNING_PARTITION_COUNT, partitionCount), null));
     Deadline deadline = Deadline.after(SETUP_TIMEOUT);
+    createdEnvironments.addAll(administration.createEnvironments(environments));
     probes.addAll(
         ParallelCalls.mapAll(
-            administration.createEnvironments(environments),
+            createdEnvironments,
             THREAD_COUNT,
             environment -> new EnvironmentProbe(context, sender, environment, requests, deadline)));
     ParallelCalls.runAll(probes, THREAD_COUNT, probe -> probe.awaitRulesActive(deadline));

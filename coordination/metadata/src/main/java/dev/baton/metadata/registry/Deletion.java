@@ -35,6 +35,22 @@ public record Deletion(
         + (dataset == null ? "" : ":" + Secrets.hashSecret(dataset));
   }
 
+  /**
+   * Returns a deletion that also covers {@code earlier}, which has the same key, and has a later
+   * request time.
+   */
+  public Deletion extendEarlier(Deletion earlier) {
+    Map<Integer, Long> merged = new TreeMap<>(earlier.endSequences);
+    endSequences.forEach((partition, end) -> merged.merge(partition, end, Math::max));
+    return new Deletion(
+        environmentId,
+        environment,
+        dataset,
+        merged,
+        Math.max(requestTimeMs, earlier.requestTimeMs + 1),
+        null);
+  }
+
   public Deletion withCompletionTime(long timeMs) {
     return new Deletion(environmentId, environment, dataset, endSequences, requestTimeMs, timeMs);
   }

@@ -2,6 +2,7 @@ package dev.baton.controller.api;
 
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
+import dev.baton.controller.environment.EnvironmentPatch;
 import dev.baton.controller.environment.EnvironmentRegistry;
 import dev.baton.controller.environment.EnvironmentRequest;
 import dev.baton.metadata.registry.ApiKey;
@@ -31,6 +32,12 @@ public final class EnvironmentApi {
         "GET",
         "/environments/{name}",
         request -> registry.getEnvironment(request.pathParameter("name")));
+    router.addRoute(
+        "PATCH",
+        "/environments/{name}",
+        request ->
+            registry.patchEnvironment(
+                request.pathParameter("name"), Json.parse(request.body(), EnvironmentPatch.class)));
     router.addRoute(
         "POST",
         "/environments/{name}/keys",

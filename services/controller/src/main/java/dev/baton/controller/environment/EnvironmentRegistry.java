@@ -3,6 +3,7 @@ package dev.baton.controller.environment;
 import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
@@ -14,6 +15,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
@@ -28,12 +30,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Creates environments and manages their keys. Thread-safe and blocking.
+ * Creates, changes and deletes environments, and manages their keys. Thread-safe and blocking.
  *
  * <p>Each creation advances the {@link EnvironmentCounter} by compare-and-set. A cache that was
  * refreshed after the counter was read therefore has every name that can conflict with it.
@@ -45,6 +48,7 @@ public final class EnvironmentRegistry {
   private final MetadataStore metadata;
 
   private final FeatureGate features;
+  private final TableCache<Environment> cache;
   private final int partitionCount;
   private final Consumer<Map<String, Long>> awaitPropagation;
   private final Map<String, Environment> environmentsByName = new ConcurrentHashMap<>();
@@ -63,7 +67,7 @@ public final class EnvironmentRegistry {
     this.features = features;
     this.partitionCount = partitionCount;
     this.awaitPropagation = awaitPropagation;
-    TableCache<Environment> cache = Futures.awaitResult(metadata.watchTable(Tables.ENVIRONMENTS));
+    cache = Futures.awaitResult(metadata.watchTable(Tables.ENVIRONMENTS));
     Map<String, Environment> indexedById = new HashMap<>();
     cache.addListener(id -> {
       Environment previous = indexedById.remove(id);
@@ -81,11 +85,7 @@ public final class EnvironmentRegistry {
 
   /** Creates all of {@code requests} or none. */
   public List<EnvironmentView> createEnvironments(List<EnvironmentRequest> requests) {
-    if (requests.size() > MAX_REQUEST_COUNT) {
-      throw new InvalidInputException(
-          "the request has %d environments; the limit is %d"
-              .formatted(requests.size(), MAX_REQUEST_COUNT));
-    }
+    checkRequestCount(requests.size());
     Set<String> names = new HashSet<>();
     for (EnvironmentRequest request : requests) {
       if (request == null) {
@@ -114,11 +114,63 @@ public final class EnvironmentRegistry {
   }
 
   public EnvironmentView getEnvironment(String name) {
-    return EnvironmentView.of(
-        Futures.awaitResult(metadata.readEntry(Tables.ENVIRONMENTS, findEntryKey(name)))
-            .orElseThrow()
-            .value(),
-        Map.of());
+    return EnvironmentView.of(resolveName(name), Map.of());
+  }
+
+  /** Returns the environment that now has {@code name}, or throws a 404. */
+  public Environment resolveName(String name) {
+    synchronizeCache();
+    return Optional.ofNullable(environmentsByName.get(name))
+        .orElseThrow(() -> createNotFoundException(name));
+  }
+
+  public EnvironmentView patchEnvironment(String name, EnvironmentPatch patch) {
+    features.requireFeature(Feature.ENVIRONMENT_SETTINGS, "a change of an environment's settings");
+    return EnvironmentView.of(updateEnvironment(name, patch::applyTo), Map.of());
+  }
+
+  public Deletion deleteEnvironment(String name) {
+    return deleteEnvironments(List.of(name)).stream()
+        .findFirst()
+        .orElseThrow(() -> createNotFoundException(name));
+  }
+
+  /**
+   * Replaces those of {@code names} that exist with tombstones, in one commit. Returns once their
+   * keys are refused.
+   */
+  public List<Deletion> deleteEnvironments(List<String> names) {
+    features.requireFeature(Feature.ENVIRONMENT_SETTINGS, "the deletion of an environment");
+    checkRequestCount(names.size());
+    while (true) {
+      synchronizeCache();
+      List<Versioned<Environment>> entries =
+          names.stream()
+              .distinct()
+              .map(environmentsByName::get)
+              .filter(Objects::nonNull)
+              .flatMap(environment -> cache.getEntry(environment.id()).stream())
+              .toList();
+      if (entries.isEmpty()) {
+        return List.of();
+      }
+      List<Deletion> deletions = new ArrayList<>();
+      List<Change> changes = new ArrayList<>();
+      for (Versioned<Environment> entry : entries) {
+        Deletion deletion = Deletion.ofEnvironment(entry.value(), System.currentTimeMillis());
+        deletions.add(deletion);
+        changes.add(Tables.ENVIRONMENTS.delete(deletion.key(), entry.version()));
+        changes.add(Tables.DELETIONS.put(deletion.key(), deletion, Versioned.ABSENT));
+      }
+      try {
+        Futures.awaitResult(metadata.commit(changes));
+      } catch (ConflictException _) {
+        continue;
+      }
+      awaitPropagation.accept(
+          deletions.stream().collect(Collectors.toMap(Deletion::key, _ -> Versioned.ABSENT)));
+      return deletions;
+    }
   }
 
   /**
@@ -224,29 +276,37 @@ public final class EnvironmentRegistry {
   }
 
   private Environment updateKeys(String name, Consumer<List<ApiKey>> update) {
-    String entryKey = findEntryKey(name);
+    return updateEnvironment(
+        name,
+        environment -> {
+          List<ApiKey> keys = new ArrayList<>(environment.keys());
+          update.accept(keys);
+          return environment.withKeys(keys);
+        });
+  }
+
+  private Environment updateEnvironment(String name, UnaryOperator<Environment> update) {
+    String entryKey = Table.formatKey(resolveName(name).id());
     Versioned<Environment> updated =
         Futures.awaitResult(
             metadata.updateEntry(
                 Tables.ENVIRONMENTS,
                 entryKey,
-                current -> {
-                  Environment environment = current.orElseThrow();
-                  List<ApiKey> keys = new ArrayList<>(environment.keys());
-                  update.accept(keys);
-                  return new Environment(environment.id(), name, environment.partitions(), keys);
-                }));
+                current -> update.apply(current.orElseThrow(() -> createNotFoundException(name)))));
     awaitPropagation.accept(Map.of(entryKey, updated.version()));
     return updated.value();
   }
 
-  private String findEntryKey(String name) {
-    synchronizeCache();
-    Environment environment = environmentsByName.get(name);
-    if (environment == null) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "environment \"" + name + "\" does not exist");
+  private static void checkRequestCount(int environmentCount) {
+    if (environmentCount > MAX_REQUEST_COUNT) {
+      throw new InvalidInputException(
+          "the request has %d environments; the limit is %d"
+              .formatted(environmentCount, MAX_REQUEST_COUNT));
     }
-    return Table.formatKey(environment.id());
+  }
+
+  private static BatonException createNotFoundException(String name) {
+    return new BatonException(ErrorCode.NOT_FOUND, "environment \"" + name + "\" does not exist");
   }
 
   private void synchronizeCache() {

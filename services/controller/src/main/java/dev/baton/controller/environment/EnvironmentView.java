@@ -12,7 +12,9 @@ public record EnvironmentView(
     List<Integer> partitions,
     @Nullable String ingestKey,
     @Nullable String queryKey,
-    List<Key> keys) {
+    List<Key> keys,
+    @Nullable Long retentionSeconds,
+    @Nullable Long maxStoredBytes) {
   private static final int KEY_ID_LENGTH = 12;
 
   /** A valid key, identified by a prefix of its hash. */
@@ -24,7 +26,9 @@ public record EnvironmentView(
         environment.partitions(),
         secrets.get(ApiKey.Kind.INGEST),
         secrets.get(ApiKey.Kind.QUERY),
-        environment.keys().stream().map(key -> new Key(getKeyId(key), key.kind())).toList());
+        environment.keys().stream().map(key -> new Key(getKeyId(key), key.kind())).toList(),
+        environment.resolveLimits().retentionSeconds(),
+        environment.resolveLimits().maxStoredBytes());
   }
 
   static String getKeyId(ApiKey key) {

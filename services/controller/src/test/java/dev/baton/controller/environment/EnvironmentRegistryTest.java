@@ -14,6 +14,7 @@ import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import java.util.Arrays;
@@ -31,6 +32,46 @@ class EnvironmentRegistryTest {
   private final List<Map<String, Long>> propagatedVersions = new CopyOnWriteArrayList<>();
   private final EnvironmentRegistry registry = createRegistry();
   private int featureLevel = FeatureGate.INITIAL_LEVEL;
+
+  @Test
+  void patchChangesOnlyTheGivenLimitsAndKeyRotationKeepsThem() {
+    createEnvironment(registry, "shop");
+    assertThatThrownBy(() -> patchShop("{'retention_seconds': 60}"))
+        .hasMessageContaining("feature level 2");
+    assertThatThrownBy(() -> registry.deleteEnvironment("shop"))
+        .hasMessageContaining("feature level 2");
+    featureLevel = FeatureGate.SUPPORTED_LEVEL;
+
+    patchShop("{'retention_seconds': 60}");
+    patchShop("{'max_stored_bytes': 1000}");
+    assertThat(registry.addKey("shop", ApiKey.Kind.QUERY))
+        .extracting(EnvironmentView::retentionSeconds, EnvironmentView::maxStoredBytes)
+        .containsExactly(60L, 1000L);
+    assertThat(patchShop("{'retention_seconds': null, 'max_stored_bytes': 0}"))
+        .extracting(EnvironmentView::retentionSeconds, EnvironmentView::maxStoredBytes)
+        .containsOnlyNulls();
+    assertThatThrownBy(() -> patchShop("{'retention_seconds': -1}"))
+        .hasMessageContaining("retention_seconds: -1 must be");
+    assertThatThrownBy(() -> patchShop("{'retention_seconds': '7d'}"))
+        .hasMessageContaining("is not an integer");
+    assertThatThrownBy(() -> patchShop("{'retention': 1}"))
+        .hasMessageContaining("unsupported field");
+  }
+
+  @Test
+  void deletionLeavesATombstoneAndFreesTheName() {
+    featureLevel = FeatureGate.SUPPORTED_LEVEL;
+    createEnvironment(registry, "shop");
+    Deletion deletion = registry.deleteEnvironment("shop");
+    assertThat(propagatedVersions.getLast()).isEqualTo(Map.of(deletion.key(), Versioned.ABSENT));
+    assertThat(cluster.metadata.watchTable(Tables.DELETIONS).join().listValues())
+        .containsExactly(deletion);
+    assertThatThrownBy(() -> registry.deleteEnvironment("shop"))
+        .hasMessageContaining("does not exist");
+
+    createEnvironment(registry, "shop");
+    assertThat(registry.resolveName("shop").id()).isNotEqualTo(deletion.environmentId());
+  }
 
   @Test
   void idsLeaveTheDenseRangeAtLevelTwoAndSurviveDeletion() {
@@ -174,5 +215,10 @@ class EnvironmentRegistryTest {
 
   private static EnvironmentView createEnvironment(EnvironmentRegistry registry, String name) {
     return registry.createEnvironments(List.of(new EnvironmentRequest(name, 1, null))).getFirst();
+  }
+
+  private EnvironmentView patchShop(String body) {
+    return registry.patchEnvironment(
+        "shop", Json.parse(body.replace('\'', '"').getBytes(UTF_8), EnvironmentPatch.class));
   }
 }

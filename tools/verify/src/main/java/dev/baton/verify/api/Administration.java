@@ -44,6 +44,14 @@ public final class Administration {
         .toList();
   }
 
+  /** Deletes {@code environments} with their rules and events. */
+  public void deleteEnvironments(List<TestEnvironment> environments) {
+    environments.stream()
+        .map(TestEnvironment::name)
+        .gather(Gatherers.windowFixed(MAX_ENVIRONMENTS_PER_CALL))
+        .forEach(names -> post("/admin/deletions", Map.of("environments", names)));
+  }
+
   /**
    * Returns the ID of the new switch. {@code request} is the body of {@code POST /admin/switches}.
    */
