@@ -12,6 +12,8 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.SequenceRange;
+import dev.baton.replica.History;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -139,6 +141,20 @@ final class QueryServiceTest {
                 .at("/coverage/0/staleness_ms")
                 .asLong())
         .isGreaterThan(10_000);
+  }
+
+  @Test
+  void coverageHasTheHistoryOfARemoteReplicaAndIsAcceptedAsAMinimum() {
+    cluster.nodes.get(0).stalenessMs = 11_000;
+    cluster.nodes.get(1).history = new History(3, List.of(new SequenceRange(5, 9)));
+    JsonNode coverage = cluster.runQuery("api", "{}").required("coverage");
+    assertThat(coverage.get(0).toString().replace('"', '\''))
+        .endsWith("'first_sequence':3,'gaps':[{'first_sequence':5,'end_sequence':9}]}");
+
+    cluster.runQuery("api", "{'min_coverage': " + coverage + "}");
+    assertThat(cluster.sentRequests)
+        .isNotEmpty()
+        .noneMatch(request -> request.contains("first_sequence"));
   }
 
   @Test

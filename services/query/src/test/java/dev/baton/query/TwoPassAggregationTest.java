@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.Json;
 import dev.baton.query.protocol.ShardOperation;
+import dev.baton.replica.History;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,22 @@ final class TwoPassAggregationTest {
     assertThat(
             answer.get("coverage").findValues("sequence").stream().mapToInt(JsonNode::asInt).sum())
         .isEqualTo(events.size());
+  }
+
+  @Test
+  void reportsAStartThatRisesBetweenThePasses() {
+    appendEvents(generateEvents());
+    cluster.passListener =
+        operation -> {
+          if (operation instanceof ShardOperation.CandidateAggregation) {
+            cluster.nodes.forEach(node -> node.history = new History(7, List.of()));
+          }
+        };
+    JsonNode answer =
+        cluster.runQuery(
+            "api",
+            "{'breakdowns': ['user', 'zone'], 'calculations': [{'op': 'COUNT'}, {'op': 'P99', 'column': 'duration'}], 'limit': 20, 'start_time': 0, 'end_time': 100}");
+    assertThat(answer.findValuesAsText("first_sequence")).contains("7");
   }
 
   /** Small or mostly negative values make the bounds too loose, so that one pass must follow. */

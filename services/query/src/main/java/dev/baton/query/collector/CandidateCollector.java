@@ -89,8 +89,10 @@ final class CandidateCollector implements Collector {
   @Override
   public PassResult finishPass(List<Coverage> coverage) {
     ShardOperation.Aggregation query = candidates.aggregation();
-    if (!new RankBound(query.grouping(), query.ranking())
-        .isAnswerProven(table, query.ranking(), candidates.excludedWeight())) {
+    // Retention or a repair between the passes invalidates the first pass's counts.
+    if (!Coverage.haveSameHistories(coverage, candidates.coverage())
+        || !new RankBound(query.grouping(), query.ranking())
+            .isAnswerProven(table, query.ranking(), candidates.excludedWeight())) {
       return new PassResult.NextPass(
           new ShardOperation.Aggregation(query.scope(), query.grouping(), query.ranking(), true));
     }

@@ -10,8 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * One node's answer. Each requested partition is in either {@code coverage} or {@code refusals}.
@@ -53,16 +51,8 @@ public record ShardReply(
    */
   byte[] toBytes() {
     ByteBuffer prefixes = ByteBuffer.allocate(coverage.size() * COVERAGE_BYTES);
-    Details details = new Details(refusals, new TreeMap<>());
+    Details details = new Details(refusals, Coverage.collectHistories(coverage));
     for (Coverage prefix : coverage) {
-      if (prefix.firstSequence() != null) {
-        details
-            .histories()
-            .put(
-                prefix.partition(),
-                new History(
-                    prefix.firstSequence(), Objects.requireNonNullElse(prefix.gaps(), List.of())));
-      }
       prefixes
           .putInt(prefix.partition())
           .putInt(prefix.epoch())

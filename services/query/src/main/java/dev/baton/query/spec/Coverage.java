@@ -4,6 +4,9 @@ import dev.baton.log.Position;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.History;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,24 @@ public record Coverage(
     @Nullable List<SequenceRange> gaps) {
   public Coverage(int partition, int epoch, long offset, long sequence, long stalenessMs) {
     this(partition, epoch, offset, sequence, stalenessMs, null, null);
+  }
+
+  /** Returns whether each partition has the same start and gaps in both lists. */
+  public static boolean haveSameHistories(List<Coverage> first, List<Coverage> second) {
+    return collectHistories(first).equals(collectHistories(second));
+  }
+
+  /** Returns the known histories of {@code entries}, by partition. */
+  public static Map<Integer, History> collectHistories(List<Coverage> entries) {
+    Map<Integer, History> histories = new TreeMap<>();
+    for (Coverage entry : entries) {
+      if (entry.firstSequence != null) {
+        histories.put(
+            entry.partition,
+            new History(entry.firstSequence, Objects.requireNonNullElse(entry.gaps, List.of())));
+      }
+    }
+    return histories;
   }
 
   public Coverage withHistory(History history) {
