@@ -2,6 +2,7 @@ package dev.baton.replica.file;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
 import java.io.IOException;
@@ -74,24 +75,25 @@ public record ShardWriter(ShardFiles shard) {
    * none.
    */
   public boolean eraseNextFile(FileMerger merger) throws IOException {
+    Exception failure = null;
     try (FileSet files = shard.acquireFiles()) {
       for (FileInfo info : files.manifest().files()) {
-        DataFile file = files.getFile(info);
-        if (!file.listEnvironmentIds().allMatch(id -> file.passesFilter(id, shard.getFilter(id)))) {
-          long keptBytes =
-              file.listEnvironmentIds()
-                  .mapToLong(id -> file.measureBytes(id, shard.getFilter(id).firstSequence()))
-                  .sum();
-          rewriteFiles(
-              List.of(info), merger, info.content(), keptBytes - ShardFiles.RESERVED_BYTES);
-          return true;
+        try {
+          if (tryEraseFrom(files.getFile(info), merger)) {
+            return true;
+          }
+        } catch (CorruptDataException e) {
+          shard.requestVerification(info);
+          failure = e;
+        } catch (IOException | UnsupportedVersionException e) {
+          failure = e;
         }
       }
-      return false;
-    } catch (CorruptDataException e) {
-      shard.requestVerification();
-      throw e;
     }
+    if (failure != null) {
+      throw new IOException("cannot erase events: " + failure.getMessage(), failure);
+    }
+    return false;
   }
 
   /** Writes one file for each run of consecutive {@code blocks}. */
@@ -115,6 +117,19 @@ public record ShardWriter(ShardFiles shard) {
       }
     }
     return written;
+  }
+
+  private boolean tryEraseFrom(DataFile file, FileMerger merger) throws IOException {
+    if (file.listEnvironmentIds().allMatch(id -> file.passesFilter(id, shard.getFilter(id)))) {
+      return false;
+    }
+    long keptBytes =
+        file.listEnvironmentIds()
+            .mapToLong(id -> file.measureBytes(id, shard.getFilter(id).firstSequence()))
+            .sum();
+    rewriteFiles(
+        List.of(file.info()), merger, file.info().content(), keptBytes - ShardFiles.RESERVED_BYTES);
+    return true;
   }
 
   private List<Arrival> recordArrival(List<Arrival> arrivals, List<FileInfo> added) {
