@@ -28,14 +28,18 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Deletions and retention under load, and then the recovery procedures of {@code docs/replicas.md}.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReplicaHistoryIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String NODE = "query-1";
@@ -43,19 +47,19 @@ class ReplicaHistoryIT {
   private static final List<String> QUERY_NODES = List.of(NODE, PEER);
   private static final int BATCH_SIZE = 50;
 
-  @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
+  @RegisterExtension static final ProcessCluster cluster = new ProcessCluster();
 
-  private NodeFaults nodes;
+  private final NodeFaults nodes = cluster.nodes();
   private int batchCount;
 
-  @BeforeEach
-  void startCluster() throws Exception {
+  @BeforeAll
+  static void startCluster() throws Exception {
     cluster.startCluster(
         new LocalOptions().setPartitionCount(4).setQueryNodeCount(2).setLogRetentionSeconds(0));
-    nodes = cluster.nodes();
   }
 
   @Test
+  @Order(1)
   void deletionsMidSwitchEraseOnlyTheirEventsAndSurviveAnOldDisk() throws Exception {
     List<Integer> partitions = List.of(0, 1, 2, 3);
     TestEnvironment deleted = cluster.admin().createEnvironment("deleted", partitions);
@@ -128,18 +132,21 @@ class ReplicaHistoryIT {
   }
 
   @Test
+  @Order(2)
   void anOldCopyAndAnAcceptedLossLeaveAGapThatARecoveredDiskFills(@TempDir Path copies)
       throws Exception {
     TestEnvironment environment = cluster.admin().createEnvironment("shop", List.of(0));
     sendBatch(environment, "early");
-    cluster.admin().runSwitch("green");
+    long gapStart = waitForExport(environment, NODE, BATCH_SIZE).required("next_sequence").asLong();
+    long gapEnd = gapStart + BATCH_SIZE;
+    cluster.admin().runSwitch("blue");
     Conditions.waitUntil("events are flushed", TIMEOUT, () -> hasStoredText(NODE, "early"));
     nodes.stopNodes(List.of(NODE));
     FileUtils.copyDirectory(getReplica(NODE), copies.resolve("old").toFile());
     nodes.startNodes(List.of(NODE));
     sendBatch(environment, "lost");
-    cluster.admin().runSwitch("blue");
-    cluster.admin().retireLogCluster("green");
+    cluster.admin().runSwitch("green");
+    cluster.admin().retireLogCluster("blue");
 
     nodes.killNodes(QUERY_NODES);
     FileUtils.moveDirectory(getReplica(PEER), copies.resolve("recovered").toFile());
@@ -156,7 +163,9 @@ class ReplicaHistoryIT {
                 .get("/admin/status")
                 .required("problems")
                 .toString()
-                .contains("partition 0: the events with sequences 50 to 99"));
+                .contains(
+                    "partition 0: the events with sequences %d to %d"
+                        .formatted(gapStart, gapEnd - 1)));
     assertThatThrownBy(() -> connectQuery(environment).get("/1/datasets"))
         .hasMessageContainingAll("HTTP 503", "partition 0");
 
@@ -164,7 +173,7 @@ class ReplicaHistoryIT {
     for (String replica : QUERY_NODES) {
       assertThat(
               waitForExport(environment, replica, 2 * BATCH_SIZE).at("/coverage/0/gaps").toString())
-          .isEqualTo("[{\"first_sequence\":50,\"end_sequence\":100}]");
+          .isEqualTo("[{\"first_sequence\":%d,\"end_sequence\":%d}]".formatted(gapStart, gapEnd));
     }
 
     nodes.stopNodes(List.of(PEER));
