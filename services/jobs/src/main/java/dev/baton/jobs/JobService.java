@@ -14,6 +14,7 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
+import dev.baton.node.Widening;
 import io.micrometer.core.instrument.Gauge;
 import java.net.InetAddress;
 import java.security.SecureRandom;
@@ -63,6 +64,7 @@ public final class JobService {
                 sender,
                 cluster.meters()));
     node.rpc().addMethod(RuleStatus.METHOD, jobNode::readStatuses);
+    node.rpc().addMethod(Widening.METHOD, jobNode::prepareWidening);
     node.health().addReadinessCheck(jobNode::listProblems);
     node.health().addPartitionSource(jobNode::listPartitions);
     node.health().addConditionSource(jobNode::listConditions);

@@ -17,6 +17,7 @@ import dev.baton.log.ReadResult;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.PartitionStatus;
+import dev.baton.node.Widening;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +91,17 @@ public final class JobNode implements Service {
           return new RuleStatus.Reply(statuses);
         },
         loop);
+  }
+
+  public CompletableFuture<Boolean> prepareWidening(Widening request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            _ ->
+                session == null
+                    ? CompletableFuture.failedFuture(
+                        new UnavailableException("the job state is being recovered"))
+                    : new WideningGate(context, session.follower, request).awaitCoverage(),
+            loop);
   }
 
   /** Returns the reasons why the node is not ready. */

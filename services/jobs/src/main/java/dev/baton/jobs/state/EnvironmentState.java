@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -21,10 +22,10 @@ final class EnvironmentState {
   record Snapshot(List<RuleGroup> groups, Map<String, RuleState.Snapshot> rules) {}
 
   private final String name;
-  private final List<Integer> partitions;
+
   private final Outbox outbox;
   private final Map<Long, RuleState> rulesByNumber;
-  private final Map<Integer, RuleGroup> groups = new TreeMap<>();
+  private final NavigableMap<Integer, RuleGroup> groups = new TreeMap<>();
   private final Map<String, RuleState> rules = new TreeMap<>();
 
   /** Only saves work: no rule is due before this second. */
@@ -39,13 +40,13 @@ final class EnvironmentState {
    */
   EnvironmentState(RuleGroup firstGroup, Outbox outbox, Map<Long, RuleState> rulesByNumber) {
     name = firstGroup.environmentName();
-    partitions = firstGroup.partitions();
+
     this.outbox = outbox;
     this.rulesByNumber = rulesByNumber;
   }
 
   List<Integer> partitions() {
-    return partitions;
+    return groups.firstEntry().getValue().partitions();
   }
 
   String name() {

@@ -22,7 +22,8 @@ import java.util.Map;
   @JsonSubTypes.Type(value = JobRecord.Evaluations.class, name = "evaluations"),
   @JsonSubTypes.Type(value = JobRecord.DeferredCommit.class, name = "deferred_commit"),
   @JsonSubTypes.Type(value = JobRecord.Eviction.class, name = "eviction"),
-  @JsonSubTypes.Type(value = JobRecord.Deletions.class, name = "deletions")
+  @JsonSubTypes.Type(value = JobRecord.Deletions.class, name = "deletions"),
+  @JsonSubTypes.Type(value = JobRecord.Partitions.class, name = "partitions")
 })
 public sealed interface JobRecord {
   /**
@@ -78,4 +79,7 @@ public sealed interface JobRecord {
 
   /** Removes rules with their state and undelivered notifications, and notifies nobody. */
   record Deletions(List<RuleDeletion> deletions) implements JobRecord {}
+
+  /** Adds to the partitions for which an environment's present and future rules wait. */
+  record Partitions(int environmentId, List<Integer> partitions) implements JobRecord {}
 }

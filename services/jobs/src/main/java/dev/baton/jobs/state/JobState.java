@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +27,22 @@ public final class JobState {
 
   private static final long EVALUATION_INTERVAL_MS = 500;
 
-  /**
-   * An immutable copy of the state. Version 1 has neither {@code version} nor {@code
-   * deferredRanges}.
-   */
+  /** An immutable copy of the state. Version 1 has none of the nullable fields. */
   public record Snapshot(
       Watermark horizon,
       Map<Integer, CountedPrefix> prefixes,
       List<EnvironmentState.Snapshot> environments,
       List<Notification> outbox,
       @Nullable Integer version,
-      @Nullable List<DeferredRange> deferredRanges) {
+      @Nullable List<DeferredRange> deferredRanges,
+      @Nullable List<JobRecord.Partitions> widenedEnvironments) {
     public static final Snapshot EMPTY =
-        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null);
+        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null, null);
   }
 
   private final RuleSet rules;
   private final CountingProgress progress;
+  private final Map<Integer, JobRecord.Partitions> widenedEnvironments = new TreeMap<>();
   private int version;
   private long timeMs;
 
@@ -49,6 +50,9 @@ public final class JobState {
     timeMs = snapshot.horizon().timeMs();
     version = Objects.requireNonNullElse(snapshot.version(), 1);
     rules = new RuleSet(snapshot);
+    if (snapshot.widenedEnvironments() != null) {
+      snapshot.widenedEnvironments().forEach(this::addPartitions);
+    }
     progress =
         new CountingProgress(
             snapshot.prefixes(),
@@ -65,7 +69,8 @@ public final class JobState {
             .toList(),
         rules.outbox().listAll(),
         isUpgraded() ? version : null,
-        isUpgraded() ? progress.listAllRanges() : null);
+        isUpgraded() ? progress.listAllRanges() : null,
+        widenedEnvironments.isEmpty() ? null : List.copyOf(widenedEnvironments.values()));
   }
 
   /** Applies the next record, which the log's writer stamped with {@code appendTimeMs}. */
@@ -81,6 +86,7 @@ public final class JobState {
       case JobRecord.DeferredCommit commit -> progress.applyDeferredCommit(commit);
       case JobRecord.Eviction eviction -> rules.applyEviction(eviction, getNowSecond());
       case JobRecord.Deletions logged -> rules.applyDeletions(logged.deletions(), getNowSecond());
+      case JobRecord.Partitions added -> addPartitions(added);
       case JobRecord.Snapshot _, JobRecord.Fragment _ -> {}
     }
   }
@@ -88,6 +94,12 @@ public final class JobState {
   /** Returns whether the records of version 2 may be logged. */
   public boolean isUpgraded() {
     return version > 1;
+  }
+
+  /** Returns whether applying {@code record} would change nothing. */
+  public boolean hasPartitions(JobRecord.Partitions record) {
+    return Set.copyOf(getPartitions(record.environmentId(), List.of()))
+        .containsAll(record.partitions());
   }
 
   public Watermark getHorizon() {
@@ -127,7 +139,7 @@ public final class JobState {
         .environments()
         .forEach((id, environment) -> {
           if (environment.dueSecond() <= getNowSecond()
-              && isSelected.test(id, environment.partitions())) {
+              && isSelected.test(id, getPartitions(id, environment.partitions()))) {
             long coveredSecond = getCoveredHorizon(id, environment).timeMs() / 1000;
             evaluators.put(id, environment.createEvaluators(coveredSecond, getNowSecond()));
           }
@@ -180,6 +192,19 @@ public final class JobState {
   }
 
   private Watermark getCoveredHorizon(int environmentId, EnvironmentState environment) {
-    return progress.getCoveredHorizon(environmentId, environment.partitions(), getHorizon());
+    return progress.getCoveredHorizon(
+        environmentId, getPartitions(environmentId, environment.partitions()), getHorizon());
+  }
+
+  private void addPartitions(JobRecord.Partitions record) {
+    int id = record.environmentId();
+    Set<Integer> union = new TreeSet<>(record.partitions());
+    union.addAll(getPartitions(id, List.of()));
+    widenedEnvironments.put(id, new JobRecord.Partitions(id, List.copyOf(union)));
+  }
+
+  private List<Integer> getPartitions(int environmentId, List<Integer> initialPartitions) {
+    JobRecord.Partitions widened = widenedEnvironments.get(environmentId);
+    return widened == null ? initialPartitions : widened.partitions();
   }
 }

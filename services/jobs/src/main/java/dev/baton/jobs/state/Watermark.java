@@ -12,4 +12,8 @@ public record Watermark(long ruleSetVersion, long timeMs) {
     return new Watermark(
         Math.max(ruleSetVersion, other.ruleSetVersion), Math.max(timeMs, other.timeMs));
   }
+
+  public boolean covers(Watermark other) {
+    return equals(advanceTo(other));
+  }
 }

@@ -111,6 +111,18 @@ class JobSimulationTest {
   }
 
   @Test
+  void staysExactWhileRangesMove() {
+    Simulation.runSeeds(
+        600,
+        simulation -> {
+          SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
+          cluster.groupPartitions = List.of(0);
+          new Scenario(simulation, cluster).runScenario();
+          checkSnapshots(simulation, cluster.log.listBatches(SimulatedJobCluster.SYSTEM_PARTITION));
+        });
+  }
+
+  @Test
   void replaysFromItsSeed() {
     List<Simulation> runs = List.of(new Simulation(42), new Simulation(42));
     runs.forEach(simulation -> new Scenario(simulation).runScenario());
@@ -157,6 +169,7 @@ class JobSimulationTest {
     private final SimulatedJobCluster cluster;
     private final Map<Integer, List<EpochBoundary>> boundaries = new HashMap<>();
     private final boolean isLogClockFarOff;
+    private List<Integer> writePartitions;
     private long sentCount;
     private long goodCount;
     private long sentBeforeCreation = -1;
@@ -169,6 +182,7 @@ class JobSimulationTest {
     Scenario(Simulation simulation, SimulatedJobCluster cluster) {
       this.simulation = simulation;
       this.cluster = cluster;
+      writePartitions = cluster.groupPartitions;
       isLogClockFarOff = simulation.drawBoolean(0.5);
     }
 
@@ -184,6 +198,9 @@ class JobSimulationTest {
         if (step == creationStep) {
           sentBeforeCreation = sentCount;
           cluster.putRule("late", SloSpec.class, SLO);
+        }
+        if (cluster.groupPartitions.size() == 1 && simulation.drawBoolean(0.1)) {
+          moveRanges();
         }
         sendEvents(step == burstStep ? 500 : simulation.drawElement(List.of(200, 200, 404)));
         if (simulation.drawBoolean(0.35)) {
@@ -201,10 +218,21 @@ class JobSimulationTest {
       checkConvergence();
     }
 
+    private void moveRanges() {
+      if (writePartitions.size() > 1) {
+        writePartitions = List.of(simulation.drawElement(writePartitions));
+      } else {
+        cluster
+            .prepareWidening(
+                simulation.drawElement(SimulatedJobCluster.NODE_NAMES),
+                1 - writePartitions.getFirst())
+            .thenRun(() -> writePartitions = SimulatedJobCluster.DATA_PARTITIONS);
+      }
+    }
+
     private void sendEvents(int status) {
       int eventCount = status == 500 ? 5 : 1 + simulation.random().nextInt(9);
-      cluster.sendEvents(
-          simulation.drawElement(SimulatedJobCluster.DATA_PARTITIONS), eventCount, status);
+      cluster.sendEvents(simulation.drawElement(writePartitions), eventCount, status);
       sentCount += eventCount;
       goodCount += status < 400 ? eventCount : 0;
     }

@@ -61,6 +61,7 @@ class LargeRecordTest {
             List.of(),
             List.of(createLargeNotification(), createLargeNotification()),
             null,
+            null,
             null);
     JobRecord record = new JobRecord.Snapshot(1, JobCodec.encodeSnapshot(snapshot));
     nextSequence = 1;

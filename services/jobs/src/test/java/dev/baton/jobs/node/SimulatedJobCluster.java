@@ -25,6 +25,7 @@ import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeCondition;
+import dev.baton.node.Widening;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ final class SimulatedJobCluster {
   Function<Notification, CompletableFuture<Void>> recipientReply =
       _ -> CompletableFuture.completedFuture(null);
   long minReadDelayMs;
+
+  /** The partitions that new rule groups name. */
+  List<Integer> groupPartitions = DATA_PARTITIONS;
+
   final SimulatedMetadata metadata;
 
   /** The feature level that each node knows. */
@@ -206,6 +211,12 @@ final class SimulatedJobCluster {
         .map(answer -> answer.statuses().get(ruleId));
   }
 
+  CompletableFuture<Boolean> prepareWidening(String nodeName, int addedPartition) {
+    return nodes
+        .get(nodeName)
+        .prepareWidening(new Widening(ENVIRONMENT_ID, DATA_PARTITIONS, List.of(addedPartition)));
+  }
+
   boolean isReady(String nodeName) {
     return nodes.get(nodeName).listProblems().isEmpty();
   }
@@ -257,7 +268,7 @@ final class SimulatedJobCluster {
         new RuleGroup(
             environmentId,
             "environment-" + environmentId,
-            DATA_PARTITIONS,
+            groupPartitions,
             0,
             ++revision,
             List.copyOf(rulesByEnvironmentId.get(environmentId).values()));
