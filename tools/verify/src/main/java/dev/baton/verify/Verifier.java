@@ -23,6 +23,7 @@ import dev.baton.verify.probe.EnvironmentProbe;
 import dev.baton.verify.probe.ProbeContext;
 import dev.baton.verify.probe.ProbeListener;
 import dev.baton.verify.probe.ProbeSender;
+import dev.baton.verify.probe.ResizeProbe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,8 +38,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the checker. It creates an environment on each partition and one that spans several,
- * probes them from {@link #start} until {@link #finishRun}, and then checks the history.
+ * One run of the checker. It creates an environment on each partition, one that spans several and
+ * one whose width changes, probes them from {@link #start} until {@link #finishRun}, and then
+ * checks the history.
  */
 public final class Verifier implements Service {
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(3);
@@ -67,6 +69,7 @@ public final class Verifier implements Service {
   private final Administration administration;
   private final ProbeContext context;
   private final ProbeSender sender;
+  private final ResizeProbe resizes;
   private final TaskGroup timers = new TaskGroup();
   private final TaskGroup requests = new TaskGroup();
   private final List<TestEnvironment> createdEnvironments = new ArrayList<>();
@@ -77,6 +80,7 @@ public final class Verifier implements Service {
     this.probeInterval = probeInterval;
     this.cluster = cluster;
     administration = new Administration(cluster);
+    resizes = new ResizeProbe(cluster);
     context = ProbeContext.create(new NodePool(cluster, ClusterFile.QUERY), listener);
     sender = new ProbeSender(cluster, context.violations());
   }
@@ -211,6 +215,7 @@ public final class Verifier implements Service {
     environments.add(
         new EnvironmentRequest(
             runName + "-spanning", Math.min(SPANNING_PARTITION_COUNT, partitionCount), null));
+    environments.add(new EnvironmentRequest(runName + "-resized", 1, null));
     Deadline deadline = Deadline.after(SETUP_TIMEOUT);
     createdEnvironments.addAll(administration.createEnvironments(environments));
     probes.addAll(
@@ -236,6 +241,8 @@ public final class Verifier implements Service {
       timers.repeatTask(probeInterval.multipliedBy(BATCHES_PER_RESEND), probe::startResend);
       timers.repeatTask(probeInterval.multipliedBy(BATCHES_PER_JOB_LAG), probe::requestJobLag);
     }
+    TestEnvironment resized = probes.getLast().getHistory().environment();
+    timers.repeatTask(ResizeProbe.INTERVAL, () -> resizes.resizeEnvironment(resized));
     ApiClient controllers = cluster.connectAdmin().withTimeout(Duration.ofSeconds(2));
     timers.repeatTask(SWITCH_POLL_INTERVAL, () -> pollSwitches(controllers));
     timers.repeatTask(
@@ -294,6 +301,7 @@ public final class Verifier implements Service {
         listEvacuations().stream()
             .filter(evacuation -> !earlierEvacuations.contains(evacuation))
             .count(),
+        resizes.getResizeCount(),
         ingestNodes,
         context.getTrackers().stream()
             .flatMap(tracker -> tracker.getDelays().stream())

@@ -28,6 +28,7 @@ public record VerifierReport(
     List<Integer> unknownPromises,
     boolean consumerChecked,
     long evacuationCount,
+    int resizeCount,
     Map<String, EntryNodeTracker.Summary> ingestNodes,
     List<Delay> delays,
     List<Violation> violations) {

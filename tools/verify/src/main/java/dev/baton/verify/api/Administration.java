@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,15 @@ public final class Administration {
    */
   public String startSwitch(Map<String, ?> request) {
     return post("/admin/switches", request).required("id").asText();
+  }
+
+  /** Returns the partitions that {@code environment} was created with, and those added since. */
+  public SortedSet<Integer> listPartitions(TestEnvironment environment) {
+    SortedSet<Integer> partitions = new TreeSet<>(environment.partitions());
+    get("/admin/environments/" + ApiClient.encodeSegment(environment.name()))
+        .path("partitions")
+        .forEach(partition -> partitions.add(partition.asInt()));
+    return partitions;
   }
 
   public JsonNode getSwitch(String id) {

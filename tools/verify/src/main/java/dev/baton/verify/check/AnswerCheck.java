@@ -48,13 +48,21 @@ final class AnswerCheck {
   private void checkAnswer(QueryAnswer answer) {
     List<Integer> covered =
         answer.coverage().stream().map(entry -> entry.end().partition()).sorted().toList();
-    if (!covered.equals(List.copyOf(partitions.keySet()))) {
+    if (!covered.equals(
+        partitions.keySet().stream()
+            .filter(partition ->
+                environment.partitions().contains(partition) || covered.contains(partition))
+            .toList())) {
       reportViolation(
           Kind.WRONG_COVERAGE,
           answer,
           "expected one entry for each of partitions " + partitions.keySet());
       return;
     }
+    // An answer may lack a partition that was added later, as it may lack recent events.
+    partitions.keySet().stream()
+        .filter(partition -> !covered.contains(partition))
+        .forEach(partition -> checkFreshness(answer, partition, 0));
     long expectedCount = 0;
     long expectedSum = 0;
     for (Coverage coverage : answer.coverage()) {
@@ -85,15 +93,18 @@ final class AnswerCheck {
           answer,
           "position and sequence of " + coverage + " bound different events");
     }
-    OptionalLong ackedNs = prefixes.findFirstAckAfter(length);
+    checkFreshness(answer, coverage.end().partition(), length);
+  }
+
+  private void checkFreshness(QueryAnswer answer, int partition, int length) {
+    OptionalLong ackedNs = requireNonNull(partitions.get(partition)).findFirstAckAfter(length);
     if (ackedNs.isPresent() && bounds.isOverdue(ackedNs.getAsLong(), answer.sentNs())) {
       reportViolation(
           Kind.STALE_ANSWER,
           answer,
           "an event of partition %d that was acked %d ms before the query is missing"
               .formatted(
-                  coverage.end().partition(),
-                  TimeUnit.NANOSECONDS.toMillis(answer.sentNs() - ackedNs.getAsLong())));
+                  partition, TimeUnit.NANOSECONDS.toMillis(answer.sentNs() - ackedNs.getAsLong())));
     }
   }
 

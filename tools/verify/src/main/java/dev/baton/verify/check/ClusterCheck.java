@@ -61,7 +61,7 @@ public final class ClusterCheck {
         history -> {
           try {
             Map<Integer, List<StoredEvent>> stored = new TreeMap<>();
-            for (int partition : history.environment().partitions()) {
+            for (int partition : administration.listPartitions(history.environment())) {
               stored.put(
                   partition,
                   LogCheck.compareReplicas(
