@@ -9,6 +9,7 @@ import dev.baton.cli.console.WebConsole;
 import dev.baton.common.Endpoint;
 import dev.baton.common.EventLoop;
 import dev.baton.common.MemoryPlan;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.controller.Bootstrap;
 import dev.baton.controller.ControlService;
@@ -23,7 +24,6 @@ import dev.baton.ingest.IngestService;
 import dev.baton.jobs.JobService;
 import dev.baton.jobs.JobSettings;
 import dev.baton.jobs.RuleApi;
-import dev.baton.log.PartitionedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.logclient.LogClient;
 import dev.baton.metadata.client.MetadataCopy;
@@ -31,6 +31,7 @@ import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.registry.Role;
 import dev.baton.node.ClusterConnection;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.MapLease;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.query.QueryService;
@@ -202,8 +203,19 @@ final class Roles {
     ReplicaSettings settings =
         new ReplicaSettings(
             TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());
-    ReplicaHost replicas = trackService(ReplicaHost.start(node, openLog(), settings));
-    QueryService queries = trackService(QueryService.start(node, authenticator, replicas));
+    LogClient log = openLog();
+    ReplicaHost replicas = trackService(ReplicaHost.start(node, log, settings));
+    MapLease lease =
+        new MapLease(
+            node.cluster().metadata()::refreshCaches,
+            authenticator::reloadEnvironment,
+            log.fencedLog(),
+            node.cluster().watchFeatures());
+    trackService(
+        new PeriodicTask(
+            "map-lease", MapLease.RENEWAL_INTERVAL_MS, lease::isRequired, lease::renewLease));
+    QueryService queries =
+        trackService(QueryService.start(node, authenticator, lease::confirmPartitions, replicas));
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
     WebConsole.addCustomerRoutes(node.http());
     trackService(
@@ -222,7 +234,7 @@ final class Roles {
     return trackService(new RegisteredSegmentStores(node.cluster()));
   }
 
-  private PartitionedLog openLog() {
+  private LogClient openLog() {
     return trackService(LogClient.open(node.cluster(), openStores()));
   }
 

@@ -19,6 +19,7 @@ import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.MapLease;
 import dev.baton.node.NodeContext;
 import dev.baton.node.TestNodes;
 import dev.baton.query.QueryService;
@@ -69,7 +70,11 @@ final class BatonStore implements ColumnStore {
             _ -> new Placement(partition, List.of(), List.of("query-1"), List.of())));
     NodeContext node = new TestNodes(metadata, directory).startNode("query-1", Role.QUERY, "a");
     replicas = ReplicaHost.start(node, log, new ReplicaSettings(0, 0));
-    QueryService.start(node, new KeyAuthenticator(node), replicas);
+    QueryService.start(
+        node,
+        new KeyAuthenticator(node),
+        environment -> new MapLease.Confirmation(environment, true),
+        replicas);
     client =
         new ApiClient(
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),

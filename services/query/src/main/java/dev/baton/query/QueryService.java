@@ -2,12 +2,14 @@ package dev.baton.query;
 
 import dev.baton.common.CallerRunsLoop;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.MapLease;
 import dev.baton.node.NodeContext;
 import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.ShardExecutor;
@@ -49,18 +51,21 @@ public final class QueryService implements Service {
   private final QueryAdmission admission = new QueryAdmission(MAX_ENVIRONMENT_QUERY_COUNT);
 
   private final KeyAuthenticator authenticator;
+  private final Function<Environment, MapLease.Confirmation> confirmPartitions;
   private final QueryRunner runner;
   private final MeterRegistry meters;
 
   private QueryService(
       NodeContext node,
       KeyAuthenticator authenticator,
+      Function<Environment, MapLease.Confirmation> confirmPartitions,
       Shards shards,
       QueryMemoryPool memory,
       FeatureGate features) {
     ShardExecutor executor = new ShardExecutor(shards, scheduler, memory);
     executor.addMethods(node.rpc());
     this.authenticator = authenticator;
+    this.confirmPartitions = confirmPartitions;
     this.runner =
         new QueryRunner(
             new Coordinator(
@@ -75,18 +80,28 @@ public final class QueryService implements Service {
   }
 
   public static QueryService start(
-      NodeContext node, KeyAuthenticator authenticator, Shards shards) {
+      NodeContext node,
+      KeyAuthenticator authenticator,
+      Function<Environment, MapLease.Confirmation> confirmPartitions,
+      Shards shards) {
     return start(
-        node, authenticator, shards, QueryMemoryPool.ofHeap(), node.cluster().watchFeatures());
+        node,
+        authenticator,
+        confirmPartitions,
+        shards,
+        QueryMemoryPool.ofHeap(),
+        node.cluster().watchFeatures());
   }
 
   static QueryService start(
       NodeContext node,
       KeyAuthenticator authenticator,
+      Function<Environment, MapLease.Confirmation> confirmPartitions,
       Shards shards,
       QueryMemoryPool memory,
       FeatureGate features) {
-    QueryService service = new QueryService(node, authenticator, shards, memory, features);
+    QueryService service =
+        new QueryService(node, authenticator, confirmPartitions, shards, memory, features);
     service.meters.gauge("baton.query.memory.bytes", memory, QueryMemoryPool::getReservedBytes);
 
     for (QueryRoutes.QueryRoute route : QueryRoutes.ROUTES) {
@@ -110,6 +125,23 @@ public final class QueryService implements Service {
     return HEAP_BYTES_PER_BODY_BYTE * body.length + HEAP_BYTES_PER_ELEMENT * elementCount;
   }
 
+  /** Refuses retryably, unless the request accepts an answer that may lack partitions. */
+  private static Coordinator.Query parseStaleQuery(
+      QueryRoutes.QueryRoute route, HttpRequest request, Environment environment) {
+    String message =
+        "this node cannot confirm that it knows all of the environment's partitions; ask another node, or set allow_stale";
+    try {
+      Coordinator.Query query = route.parser().apply(request, environment);
+      if (query.consistency().allowStale()) {
+        return query;
+      }
+      throw new UnavailableException(message);
+    } catch (InvalidInputException e) {
+      // The request may name a partition that this node has not loaded.
+      throw new UnavailableException(message, e);
+    }
+  }
+
   private Function<HttpRequest, HttpResponse> createHandler(QueryRoutes.QueryRoute route) {
     Timer timer =
         Timer.builder("baton.query.duration")
@@ -128,7 +160,11 @@ public final class QueryService implements Service {
                   .memoryPool()
                   .openReservation(environment.id(), "use fewer or shorter filter values")) {
         memory.addBytes(estimateParsedBytes(request.body()));
-        Coordinator.Query query = route.parser().apply(request, environment);
+        MapLease.Confirmation confirmation = confirmPartitions.apply(environment);
+        Coordinator.Query query =
+            confirmation.isComplete()
+                ? route.parser().apply(request, confirmation.environment())
+                : parseStaleQuery(route, request, confirmation.environment());
         memory.addBytes(query.operation().estimateFilterBytes());
         query =
             query.withPass(

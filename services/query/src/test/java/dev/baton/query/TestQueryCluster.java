@@ -19,6 +19,7 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.MapLease;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.query.limits.QueryMemoryPool;
@@ -84,6 +85,7 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
 
   Consumer<ShardOperation> passListener = _ -> {};
   int featureLevel = FeatureGate.SUPPORTED_LEVEL;
+  volatile boolean hasCompleteMap = true;
   String queryKey = "key-" + ENVIRONMENT;
 
   private final List<QueryService> services = new ArrayList<>();
@@ -202,6 +204,12 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
             new NodeHealth());
     metadata.updateEntry(Tables.NODES, name, _ -> node.self());
     services.add(
-        QueryService.start(node, new KeyAuthenticator(node), shards, memory, () -> featureLevel));
+        QueryService.start(
+            node,
+            new KeyAuthenticator(node),
+            environment -> new MapLease.Confirmation(environment, hasCompleteMap),
+            shards,
+            memory,
+            () -> featureLevel));
   }
 }
