@@ -108,7 +108,7 @@ public final class TestCluster implements RpcClient {
     putEntry(
         Tables.ENVIRONMENTS,
         Table.formatKey(environmentId),
-        new Environment(environmentId, "limited", List.of(0), List.of()).withLimits(limits));
+        new Environment(environmentId, "limited", List.of(0, 1), List.of()).withLimits(limits));
   }
 
   /** Deletes a dataset in partition 0, or the environment if {@code dataset} is null. */

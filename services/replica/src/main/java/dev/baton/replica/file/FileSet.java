@@ -37,6 +37,12 @@ public final class FileSet implements AutoCloseable {
     return manifest;
   }
 
+  public long measureEnvironment(int environmentId, long fromSequence) {
+    return files.values().stream()
+        .mapToLong(file -> file.measureBytes(environmentId, fromSequence))
+        .sum();
+  }
+
   /** Returns the matching blocks of a file in sequence order, for which it may read an index. */
   public List<? extends StoredBlock> listBlocks(
       FileInfo info, BlockFilter filter, EventFilter kept) {

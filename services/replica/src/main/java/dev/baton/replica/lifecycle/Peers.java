@@ -9,6 +9,7 @@ import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.StorageMethods;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.Manifest;
@@ -20,8 +21,10 @@ import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.transport.rpc.RpcRouter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -177,6 +180,18 @@ public final class Peers {
                             failure == null ? List.of(new Copy(name, manifest)) : List.<Copy>of()))
                 .toList())
         .thenApply(copies -> copies.stream().flatMap(List::stream).toList());
+  }
+
+  /** Completes with the sizes in the replicas of the other query nodes that answer. */
+  CompletableFuture<StorageMethods.StoredBytes> measureBytes() {
+    Map<Integer, Map<Integer, Long>> partitions = new ConcurrentHashMap<>();
+    return Futures.collectAll(
+            listQueryNodes(0).stream()
+                .map(name ->
+                    callNode(name, StorageMethods.MEASURE_BYTES, selfName, MANIFEST_TIMEOUT_MS)
+                        .thenAccept(reply -> partitions.putAll(reply.partitions())))
+                .toList())
+        .handle((_, _) -> new StorageMethods.StoredBytes(partitions));
   }
 
   /** Returns the complete manifest with the latest checkpoint. */

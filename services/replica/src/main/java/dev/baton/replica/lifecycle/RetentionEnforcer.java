@@ -7,6 +7,7 @@ import dev.baton.common.RepeatedStep;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.EnvironmentLimits;
+import dev.baton.node.StorageMethods;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
@@ -29,14 +30,18 @@ final class RetentionEnforcer {
   private record WriterClock(long appendTimeMs, long seenAtMs) {}
 
   private static final long INTERVAL_MS = 1_000;
+  private static final long MEASUREMENT_INTERVAL_MS = 5_000;
 
   private final ReplicaContext context;
   private final EventLoop loop;
   private final Collection<Replica> replicas;
   private final RetentionPolicy policy;
   private final RepeatedStep step;
+  private final RepeatedStep measurement;
   private final Map<Integer, WriterClock> writerClocks = new HashMap<>();
   private final Map<String, Environment> limitedEnvironments = new ConcurrentSkipListMap<>();
+  private volatile StorageMethods.StoredBytes remoteBytes =
+      new StorageMethods.StoredBytes(Map.of());
 
   /** Works on {@code replicas}, which is a live view. */
   RetentionEnforcer(
@@ -46,6 +51,8 @@ final class RetentionEnforcer {
     this.replicas = replicas;
     this.policy = new RetentionPolicy(context.settings());
     this.step = new RepeatedStep(loop, "apply the retention limits", this::startRound);
+    this.measurement =
+        new RepeatedStep(loop, "measure the other nodes' replicas", this::measureRemoteBytes);
     environments.addListener(key ->
         limitedEnvironments.compute(
             key,
@@ -58,9 +65,22 @@ final class RetentionEnforcer {
   }
 
   void startDueWork() {
+    measurement.runIfDue(MEASUREMENT_INTERVAL_MS);
     if (context.settings().hasLimit() || !limitedEnvironments.isEmpty()) {
       step.runIfDue(INTERVAL_MS);
     }
+  }
+
+  private CompletableFuture<?> measureRemoteBytes() {
+    boolean isNeeded =
+        limitedEnvironments.values().stream()
+            .anyMatch(environment ->
+                environment.resolveLimits().maxStoredBytes() != null
+                    && environment.partitions().size() > 1);
+    return (isNeeded
+            ? context.peers().measureBytes()
+            : CompletableFuture.completedFuture(new StorageMethods.StoredBytes(Map.of())))
+        .thenAccept(measured -> remoteBytes = measured);
   }
 
   private CompletableFuture<?> startRound() {
@@ -102,7 +122,7 @@ final class RetentionEnforcer {
               shard.partition(),
               new RetentionPolicy.Shard(shard.acquireFiles(), shard::getFilter, timeMs)));
       if (timesMs.keySet().stream().allMatch(ShardFiles::recordsHistory)) {
-        return policy.planStarts(shards, limitedEnvironments.values());
+        return policy.planStarts(shards, limitedEnvironments.values(), remoteBytes);
       }
       Map<Integer, Long> ends = policy.planFileDrops(shards);
       for (ShardFiles shard : timesMs.keySet()) {

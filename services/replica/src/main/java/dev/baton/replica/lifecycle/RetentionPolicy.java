@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.log.SequenceRange;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.EnvironmentLimits;
+import dev.baton.node.StorageMethods;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.file.Arrival;
 import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.HistoryStarts;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,7 +57,9 @@ record RetentionPolicy(ReplicaSettings settings) {
    * limits.
    */
   Map<Integer, HistoryStarts> planStarts(
-      Map<Integer, Shard> shards, Collection<Environment> environments) {
+      Map<Integer, Shard> shards,
+      Collection<Environment> environments,
+      StorageMethods.StoredBytes remoteBytes) {
     Map<Integer, Map<Integer, Long>> raised = new TreeMap<>();
     StartSink sink =
         (partition, environmentId, start) -> {
@@ -66,10 +70,17 @@ record RetentionPolicy(ReplicaSettings settings) {
           }
         };
     for (Environment environment : environments) {
+      long capBytes = findPartitionCapBytes(environment, shards, remoteBytes);
       for (int partition : environment.partitions()) {
         Shard shard = shards.get(partition);
         if (shard != null) {
-          sink.raiseStart(partition, environment.id(), findEnvironmentStart(shard, environment));
+          long start = findAgeStart(shard, environment);
+          sink.raiseStart(
+              partition,
+              environment.id(),
+              capBytes == Long.MAX_VALUE
+                  ? start
+                  : shard.files().findStartWithin(environment.id(), start, capBytes));
         }
       }
     }
@@ -142,7 +153,7 @@ record RetentionPolicy(ReplicaSettings settings) {
         .orElse(0);
   }
 
-  private static long findEnvironmentStart(Shard shard, Environment environment) {
+  private static long findAgeStart(Shard shard, Environment environment) {
     EnvironmentLimits limits = environment.resolveLimits();
     long start = shard.getStart(environment.id());
     if (limits.retentionSeconds() != null) {
@@ -159,12 +170,29 @@ record RetentionPolicy(ReplicaSettings settings) {
               ? end
               : start;
     }
-    return limits.maxStoredBytes() == null
-        ? start
-        : shard
-            .files()
-            .findStartWithin(
-                environment.id(), start, limits.maxStoredBytes() / environment.partitions().size());
+    return start;
+  }
+
+  /**
+   * Returns the size to which an environment's largest partitions are reduced. One of unknown size
+   * counts as empty.
+   */
+  private static long findPartitionCapBytes(
+      Environment environment, Map<Integer, Shard> shards, StorageMethods.StoredBytes remoteBytes) {
+    Long maxBytes = environment.resolveLimits().maxStoredBytes();
+    if (maxBytes == null) {
+      return Long.MAX_VALUE;
+    }
+    int id = environment.id();
+    List<Long> sizes = new ArrayList<>();
+    for (int partition : environment.partitions()) {
+      Shard shard = shards.get(partition);
+      sizes.add(
+          shard == null
+              ? remoteBytes.partitions().getOrDefault(partition, Map.of()).getOrDefault(id, 0L)
+              : shard.files().measureEnvironment(id, shard.getStart(id)));
+    }
+    return findCapBytes(sizes, maxBytes);
   }
 
   /** Reduces the largest environments to one common size, each evenly over its partitions. */

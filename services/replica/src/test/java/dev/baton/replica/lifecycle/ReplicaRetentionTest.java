@@ -120,6 +120,27 @@ class ReplicaRetentionTest extends ReplicaScenario {
   }
 
   @Test
+  void appliesMaxStoredBytesToTheSumOfUnevenPartitions() {
+    cluster = new TestCluster("first", 2);
+    cluster.placeReplicas(1, List.of("b"));
+    cluster.limitEnvironment(ENVIRONMENT, new EnvironmentLimits(null, 100_000L));
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    SimulatedQueryNode other = startNode("b", UNLIMITED);
+    appendBatches(30, 1_000, 2_000);
+    simulation.advanceTime(30_000);
+    assertThat(node.getGauge("baton.store.disk.bytes")).isGreaterThan(70_000);
+    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
+
+    for (int batch = 0; batch < 30; batch++) {
+      TestEvents.appendEvents(log, 1, ENVIRONMENT, 1_000);
+      simulation.advanceTime(2_000);
+    }
+    simulation.advanceTime(60_000);
+    assertThat(node.getGauge("baton.store.disk.bytes") + other.getGauge("baton.store.disk.bytes"))
+        .isBetween(60_000.0, 105_000.0);
+  }
+
+  @Test
   void erasesADeletedEnvironmentAlsoFromAnOldDisk() {
     SimulatedQueryNode node = startPlacedPair(UNLIMITED).getFirst();
     TestEvents.appendEvents(log, 0, NEIGHBOR, 3);
