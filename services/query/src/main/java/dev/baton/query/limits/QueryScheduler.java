@@ -62,6 +62,11 @@ public final class QueryScheduler implements Service {
     return new RowSelection(() -> requireNonNull(RUNNING_GROUP.get()).checkActive());
   }
 
+  /** Must be called within a step. */
+  static int getRunningEnvironmentId() {
+    return requireNonNull(RUNNING_GROUP.get()).environmentId;
+  }
+
   public int threadCount() {
     return threadCount;
   }

@@ -3,6 +3,8 @@ package dev.baton.query.limits;
 import dev.baton.block.BlockHeader;
 import dev.baton.common.MemoryPool;
 import dev.baton.scan.RowSelection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -14,6 +16,12 @@ public final class ScratchMemory {
   private static final long ALLOWANCE_BYTES = MemoryPool.SCANS.limitBytes();
   private static final int ALLOWANCE_MIB = (int) Math.max(1, ALLOWANCE_BYTES >> 20);
   private static final Semaphore AVAILABLE_MIB = new Semaphore(ALLOWANCE_MIB, true);
+
+  /** An environment's steps first queue for its own part, so that they cannot crowd out others. */
+  private static final int ENVIRONMENT_MIB = Math.ceilDiv(ALLOWANCE_MIB * 3, 5);
+
+  private static final Map<Integer, Semaphore> AVAILABLE_MIB_BY_ENVIRONMENT =
+      new ConcurrentHashMap<>();
 
   /** A step holds few of a row group's columns at once. */
   private static final long THREAD_BYTES = 8 << 20;
@@ -43,12 +51,17 @@ public final class ScratchMemory {
         Math.clamp(
             (BUFFER_BYTES_PER_ROW * block.rowCount() + block.decodedBytes()) >> 20,
             1,
-            ALLOWANCE_MIB);
+            ENVIRONMENT_MIB);
+    Semaphore ownMib =
+        AVAILABLE_MIB_BY_ENVIRONMENT.computeIfAbsent(
+            QueryScheduler.getRunningEnvironmentId(), _ -> new Semaphore(ENVIRONMENT_MIB, true));
+    ownMib.acquireUninterruptibly(requiredMib);
     AVAILABLE_MIB.acquireUninterruptibly(requiredMib);
     try {
       return step.getAsBoolean();
     } finally {
       AVAILABLE_MIB.release(requiredMib);
+      ownMib.release(requiredMib);
     }
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.baton.block.BlockHeader;
+import dev.baton.common.Conditions;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -47,6 +50,27 @@ final class QuerySchedulerTest {
 
     assertThat(heavy).noneMatch(CompletableFuture::isDone);
     assertThat(stepPermits.getQueueLength()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void stepsOnTheLargestBlocksLeaveScratchMemoryForOtherEnvironments() throws Exception {
+    BlockHeader largest = new BlockHeader(Integer.MAX_VALUE, 0, 0, Integer.MAX_VALUE);
+    createGroup(1)
+        .submitTask(_ ->
+            ScratchMemory.runStep(
+                largest,
+                () -> {
+                  stepPermits.acquireUninterruptibly();
+                  return false;
+                }));
+    Conditions.waitUntil(
+        "the step holds its memory", Duration.ofSeconds(30), stepPermits::hasQueuedThreads);
+
+    CompletableFuture<Void> other =
+        createGroup(2)
+            .submitTask(_ -> ScratchMemory.runStep(new BlockHeader(40_000, 0, 0, 0), () -> false));
+
+    assertThat(other).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
