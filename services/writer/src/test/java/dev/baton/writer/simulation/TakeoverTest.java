@@ -271,7 +271,7 @@ class TakeoverTest {
   @Test
   void readerWithoutWriterTakesNoEndFromTheLog() {
     Scenario.runScript(scenario -> {
-      scenario.network.cutLink("reader-0", "ingest-0");
+      scenario.cluster.ingestNames().forEach(node -> scenario.network.cutLink("reader-0", node));
       scenario.appendBatch("ingest-1");
       PartitionCursor cursor =
           scenario.getLog("reader-0").openCursor(Scenario.PARTITION, Checkpoint.START);
