@@ -3,6 +3,7 @@ package dev.baton.node;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Collects what a node's role reports for {@code /readyz} and {@link NodeStatus}. Thread-safe. */
@@ -13,6 +14,8 @@ public final class NodeHealth {
   private final List<Supplier<List<PartitionStatus>>> partitionSources =
       new CopyOnWriteArrayList<>();
   private final List<Supplier<List<NodeCondition>>> conditionSources = new CopyOnWriteArrayList<>();
+  private final List<LongSupplier> latencySources = new CopyOnWriteArrayList<>();
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
   private volatile NodeStatus.Phase phase = NodeStatus.Phase.STARTING;
 
   /** Adds a non-blocking check that returns the reasons why the node is not ready. */
@@ -47,6 +50,11 @@ public final class NodeHealth {
     conditionSources.add(source);
   }
 
+  /** Adds a non-blocking source of {@link NodeLoad#latencyMs}, which is the highest of them. */
+  public void addLatencySource(LongSupplier source) {
+    latencySources.add(source);
+  }
+
   public List<NodeCondition> listConditions() {
     return conditionSources.stream().flatMap(source -> source.get().stream()).toList();
   }
@@ -60,7 +68,12 @@ public final class NodeHealth {
         phase,
         checks.stream().flatMap(check -> check.get().stream()).toList(),
         listPartitions(),
-        listConditions());
+        listConditions(),
+        latencySources.stream()
+            .map(LongSupplier::getAsLong)
+            .max(Long::compare)
+            .map(latencyMs -> new NodeLoad(coreCount, latencyMs))
+            .orElse(null));
   }
 
   private List<PartitionStatus> listPartitions() {

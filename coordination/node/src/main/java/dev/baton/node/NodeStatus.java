@@ -7,18 +7,21 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells the controller that polls it.
  *
  * @param problems the reasons why a running node is not ready
+ * @param load absent unless the node uses the log as a client
  */
 public record NodeStatus(
     Phase phase,
     List<String> problems,
     List<PartitionStatus> partitions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<NodeCondition> conditions) {
+        List<NodeCondition> conditions,
+    @Nullable NodeLoad load) {
   /** Served by every node. The request is the caller's name. */
   public static final RpcMethod<String, NodeStatus> METHOD =
       RpcMethod.ofJson("node.status", String.class, NodeStatus.class);
@@ -31,14 +34,17 @@ public record NodeStatus(
   }
 
   public NodeStatus(Phase phase, List<String> problems, List<PartitionStatus> partitions) {
-    this(phase, problems, partitions, List.of());
+    this(phase, problems, partitions, List.of(), null);
   }
 
   /** Returns the part of this status that every controller can read. */
   public NodeStatus restrictTo(FeatureGate features) {
-    return features.isEnabled(Feature.NODE_CONDITIONS)
-        ? this
-        : new NodeStatus(phase, problems, partitions);
+    return new NodeStatus(
+        phase,
+        problems,
+        partitions,
+        features.isEnabled(Feature.NODE_CONDITIONS) ? conditions : List.of(),
+        features.isEnabled(Feature.DEMOTION) ? load : null);
   }
 
   public boolean isReady() {

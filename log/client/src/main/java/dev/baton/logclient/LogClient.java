@@ -10,6 +10,7 @@ import dev.baton.log.Position;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeHealth;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +26,11 @@ public final class LogClient implements PartitionedLog, Service {
   /** Blocks until the routes have loaded. */
   public static LogClient open(ClusterAccess cluster, SegmentStores stores) {
     return new LogClient(cluster, stores);
+  }
+
+  /** Reports this process's latency and its failed links in its node's status. */
+  public void reportTo(NodeHealth health) {
+    log.reportTo(health);
   }
 
   @Override

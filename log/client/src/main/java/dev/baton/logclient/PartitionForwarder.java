@@ -83,6 +83,12 @@ final class PartitionForwarder {
     sendBatches();
   }
 
+  /** Returns the age of the oldest held batch, or 0. */
+  long measureOldestWaitMs() {
+    HeldBatch oldest = inFlight.isEmpty() ? unsent.peekFirst() : inFlight.getFirst();
+    return oldest == null ? 0 : loop.monotonicMs() - oldest.arrivalMs();
+  }
+
   private void sendBatches() {
     updateTarget();
     long nowMs = loop.monotonicMs();
@@ -182,8 +188,7 @@ final class PartitionForwarder {
 
   private void checkHeldBatches() {
     long nowMs = loop.monotonicMs();
-    HeldBatch oldest = inFlight.isEmpty() ? unsent.peekFirst() : inFlight.getFirst();
-    if (oldest != null && nowMs - oldest.arrivalMs() >= LOOKUP_AFTER_MS) {
+    if (measureOldestWaitMs() >= LOOKUP_AFTER_MS) {
       lookup.requestLookup(partition);
     }
     inFlight.forEach(held -> expireIfOverdue(held, nowMs));

@@ -7,6 +7,7 @@ import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.Medians;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
@@ -36,6 +37,8 @@ import dev.baton.metadata.registry.MetadataRouteStore;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeCondition;
+import dev.baton.node.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private static final long MAX_HELD_BYTES = MemoryPool.HELD_BATCHES.limitBytes();
 
   private static final long RETAINED_READ_TIMEOUT_MS = 3_000;
+  private static final long SAMPLE_INTERVAL_MS = 500;
 
   private final EventLoop loop;
   private final long senderId;
@@ -62,6 +66,9 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final Cancellable routeSubscription;
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
   private long heldBytes;
+  private volatile long latencyMs;
+  private volatile List<String> relayedNodes = List.of();
+  private volatile boolean isClosed;
 
   /** Blocks until the routes, placements and nodes have loaded. */
   public RemotePartitionedLog(
@@ -71,9 +78,11 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
     this.features = cluster.watchFeatures();
     this.settings = cluster.awaitTable(Tables.SETTINGS);
     this.senderId = random.nextLong();
-    this.transport = new WriterTransport(loop, cluster);
+
     this.directory = new WriterDirectory();
     TableCache<Placement> placements = cluster.awaitTable(Tables.PLACEMENTS);
+    this.transport =
+        new WriterTransport(loop, random, cluster, writer -> listStandbys(placements, writer));
     this.producerLookup =
         new WriterLookup(loop, transport, WriterMethods.LOOKUP, directory, placements);
     WriterLookup readerLookup =
@@ -93,6 +102,21 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
                     .getValue(key)
                     .map(Route::currentSegment)
                     .ifPresent(directory::offerSegment)));
+    loop.execute(this::sampleLatency);
+  }
+
+  /** Reports this process's latency and its failed links in its node's status. */
+  public void reportTo(NodeHealth health) {
+    health.addLatencySource(() -> latencyMs);
+    health.addConditionSource(() -> {
+      List<String> names = relayedNodes;
+      return names.isEmpty()
+          ? List.of()
+          : List.of(
+              new NodeCondition(
+                  NodeCondition.Kind.DEGRADED,
+                  "reaches " + String.join(", ", names) + " only through a relay"));
+    });
   }
 
   public WriterTransport transport() {
@@ -148,7 +172,30 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
 
   @Override
   public void close() {
+    isClosed = true;
     routeSubscription.cancel();
+    transport.close();
+  }
+
+  private void sampleLatency() {
+    if (isClosed) {
+      return;
+    }
+    latencyMs =
+        Math.max(
+            transport.pingZones(),
+            Medians.findLower(
+                forwarders.values().stream().mapToLong(PartitionForwarder::measureOldestWaitMs)));
+    relayedNodes = transport.listRelayedNodes();
+    loop.schedule(SAMPLE_INTERVAL_MS, this::sampleLatency);
+  }
+
+  private List<String> listStandbys(TableCache<Placement> placements, String writer) {
+    return directory.listPartitions(writer).stream()
+        .flatMap(partition -> placements.getValue(partition).stream())
+        .flatMap(placement -> placement.writers().stream())
+        .distinct()
+        .toList();
   }
 
   private CompletableFuture<List<SegmentRecord>> readRetainedRecords(

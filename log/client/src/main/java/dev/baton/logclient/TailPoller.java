@@ -41,7 +41,12 @@ final class TailPoller implements TailSource {
     this.loop = loop;
     this.directory = directory;
     this.lookup = lookup;
-    this.poll = new BatchedPoll<>(loop, transport, WriterMethods.TAIL, this::handleReply);
+    this.poll =
+        new BatchedPoll<>(
+            loop,
+            transport,
+            WriterMethods.TAIL,
+            (_, request, reply, sentMs) -> handleReply(request, reply, sentMs));
     this.timer = new DeadlineTimer(loop, this::pollWriters);
   }
 

@@ -3,6 +3,7 @@ package dev.baton.logclient;
 import dev.baton.log.route.Segment;
 import dev.baton.logclient.protocol.Ownership;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,6 +31,13 @@ public final class WriterDirectory {
   /** Records that {@code segment} has begun. */
   public void offerSegment(Segment segment) {
     offerOwnership(segment.id().partition(), Ownership.fromSegment(segment));
+  }
+
+  List<Integer> listPartitions(String writer) {
+    return ownerships.entrySet().stream()
+        .filter(entry -> entry.getValue().writer().equals(writer))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void setListener(int partition, Runnable listener) {

@@ -53,7 +53,7 @@ final class WriterLookup {
             loop,
             transport,
             method,
-            (request, reply, _) ->
+            (_, request, reply, _) ->
                 directory.offerOwnership(request.partition(), reply.ownership()));
     this.timer = new DeadlineTimer(loop, this::sendLookups);
   }

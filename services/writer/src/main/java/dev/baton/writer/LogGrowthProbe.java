@@ -3,6 +3,7 @@ package dev.baton.writer;
 import dev.baton.log.Position;
 import dev.baton.log.route.Segment;
 import dev.baton.log.write.WriterContext;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,50 +11,72 @@ import org.jspecify.annotations.Nullable;
  * the loop.
  */
 final class LogGrowthProbe {
-  private static final long SAMPLE_INTERVAL_MS = 400;
+  private static final long SAMPLE_INTERVAL_MS = 500;
 
   private final WriterContext context;
   private final int partition;
-  private final Runnable growthListener;
+  private final long maxUnreadableMs;
   private @Nullable Position lastEnd;
+  private long lastGrowthMs;
+  private long unchangedMs;
+  private OptionalLong unreadableSinceMs = OptionalLong.empty();
   private long nextSampleMs = Long.MIN_VALUE;
 
-  LogGrowthProbe(WriterContext context, int partition, Runnable growthListener) {
+  /** A segment that stays unreadable beyond {@code maxUnreadableMs} counts as unchanged. */
+  LogGrowthProbe(WriterContext context, int partition, long maxUnreadableMs) {
     this.context = context;
     this.partition = partition;
-    this.growthListener = growthListener;
+    this.maxUnreadableMs = maxUnreadableMs;
   }
 
-  void maybeSampleEnd() {
+  /** Returns the time between the first and the latest sample of the same end. */
+  long getUnchangedMs() {
+    return unchangedMs;
+  }
+
+  void discardSamples() {
+    lastEnd = null;
+    unchangedMs = 0;
+    unreadableSinceMs = OptionalLong.empty();
+  }
+
+  /** If {@code isIsolated}, a failed read says nothing about the segment. */
+  void maybeSampleEnd(boolean isIsolated) {
     if (context.loop().monotonicMs() >= nextSampleMs) {
       context
           .routes()
           .getCachedRoute(partition)
-          .ifPresent(route -> sampleEnd(route.value().currentSegment()));
+          .ifPresent(route -> sampleEnd(route.value().currentSegment(), isIsolated));
     }
   }
 
-  private void sampleEnd(Segment segment) {
+  private void sampleEnd(Segment segment, boolean isIsolated) {
     int epoch = segment.id().epoch();
-    Position previous = lastEnd != null && lastEnd.epoch() == epoch ? lastEnd : null;
+    long knownEnd = lastEnd != null && lastEnd.epoch() == epoch ? lastEnd.offset() : 0;
+    long startMs = context.loop().monotonicMs();
     nextSampleMs = Long.MAX_VALUE;
     context
         .loop()
         .onCompletion(
-            context.useReader(
-                segment,
-                reader -> reader.readConfirmedEnd(previous == null ? 0 : previous.offset())),
-            endOffset -> {
-              scheduleNextSample();
-              lastEnd = new Position(epoch, endOffset);
-              if (previous != null && endOffset > previous.offset()) {
-                growthListener.run();
-              }
-            },
-            _ -> scheduleNextSample());
+            context.useReader(segment, reader -> reader.readConfirmedEnd(knownEnd)),
+            endOffset -> recordEnd(new Position(epoch, endOffset), startMs),
+            _ -> recordFailure(startMs, isIsolated));
   }
 
-  private void scheduleNextSample() {
-    nextSampleMs = context.loop().monotonicMs() + SAMPLE_INTERVAL_MS;
+  private void recordEnd(Position end, long startMs) {
+    nextSampleMs = startMs + SAMPLE_INTERVAL_MS;
+    unreadableSinceMs = OptionalLong.empty();
+    if (!end.equals(lastEnd)) {
+      lastEnd = end;
+      lastGrowthMs = context.loop().monotonicMs();
+    }
+    unchangedMs = Math.max(0, startMs - lastGrowthMs);
+  }
+
+  private void recordFailure(long startMs, boolean isIsolated) {
+    nextSampleMs = startMs + SAMPLE_INTERVAL_MS;
+    long sinceMs = isIsolated ? startMs : unreadableSinceMs.orElse(startMs);
+    unreadableSinceMs = isIsolated ? OptionalLong.empty() : OptionalLong.of(sinceMs);
+    unchangedMs = Math.max(unchangedMs, startMs - sinceMs - maxUnreadableMs);
   }
 }

@@ -17,7 +17,6 @@ import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.HeartbeatRequest;
 import dev.baton.logclient.protocol.Ownership;
 import dev.baton.logclient.protocol.SealRequest;
-import dev.baton.logclient.protocol.TailReply;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.metadata.registry.Placement;
 import java.util.List;
@@ -32,7 +31,7 @@ import org.slf4j.event.Level;
  * One node's part in one partition. Confined to the host's loop. Its transitions:
  *
  * <ul>
- *   <li>standby to acquiring, when the {@link AcquisitionPolicy} says so;
+ *   <li>standby to acquiring, when the {@link WriterMonitor} says so;
  *   <li>acquiring to writing, or back to standby after a failed attempt;
  *   <li>writing to standby, after a handoff to another node, a failed append or news of a later
  *       epoch;
@@ -50,15 +49,14 @@ final class PartitionAgent {
 
   private record Standby() implements Phase {}
 
-  private record Acquiring(AcquisitionPolicy.Action action) implements Phase {}
+  private record Acquiring(Acquisition action) implements Phase {}
 
   record Writing(PartitionWriter writer, Handoff handoff, PartitionState state, SenderTable senders)
       implements Phase {}
 
   private final SupervisorContext host;
   private final int partition;
-  private final AcquisitionPolicy policy;
-  private final LogGrowthProbe probe;
+  private final WriterMonitor monitor;
   private final PartitionEvacuator evacuator;
   private PartitionState state;
   private Phase phase = new Standby();
@@ -69,20 +67,19 @@ final class PartitionAgent {
   private long phaseNumber;
 
   private CompletableFuture<StateDelta> sealReply = new CompletableFuture<>();
-  private long answeredHeartbeatSentMs = Long.MIN_VALUE;
+
   private long droppedIdCount;
-  private int knownEpoch;
+
   private int failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
-  PartitionAgent(SupervisorContext host, int partition) {
+  PartitionAgent(SupervisorContext host, FailureEvidence evidence, int partition) {
     this.host = host;
     this.partition = partition;
-    this.policy = new AcquisitionPolicy(host.nodeName(), host::getZone);
-    this.probe = new LogGrowthProbe(host.writers(), partition, policy::recordLogGrowth);
+    this.monitor = new WriterMonitor(host, evidence, partition);
     this.evacuator =
         new PartitionEvacuator(
-            host, partition, segment -> startWriter(AcquisitionPolicy.Action.EVACUATE, segment));
+            host, partition, segment -> startWriter(Acquisition.EVACUATE, segment));
     this.state = createEmptyState();
   }
 
@@ -102,11 +99,6 @@ final class PartitionAgent {
     return state;
   }
 
-  /** A writer that was never heard needs no grace period, because its log is the evidence. */
-  boolean isInGracePeriod(DetectorClock clock) {
-    return policy.hasReceivedHeartbeat() && clock.isInGracePeriod(answeredHeartbeatSentMs);
-  }
-
   Ownership getOwnership() {
     return host.directory().getOwnership(partition);
   }
@@ -116,8 +108,7 @@ final class PartitionAgent {
   }
 
   boolean isReceiving() {
-    return phase instanceof Acquiring acquiring
-        && acquiring.action() == AcquisitionPolicy.Action.RECEIVE;
+    return phase instanceof Acquiring acquiring && acquiring.action() == Acquisition.RECEIVE;
   }
 
   boolean isStandby() {
@@ -126,7 +117,7 @@ final class PartitionAgent {
 
   boolean isSecondStandby() {
     return isStandby()
-        && policy.isThirdCandidate()
+        && monitor.getOwnIndex() > 1
         && !getOwnership().writer().equals(host.nodeName());
   }
 
@@ -151,64 +142,53 @@ final class PartitionAgent {
 
   /** Returns whether this node should send heartbeats to the partition's writer. */
   boolean isFollowing() {
-    return !(phase instanceof Writing) && policy.isCandidate();
+    return !(phase instanceof Writing)
+        && isCandidate()
+        && !getOwnership().equals(Ownership.UNKNOWN);
   }
 
-  /**
-   * Reacts to the placement and the ownership, after this node has run for {@code runningMs} more.
-   */
-  void advanceTime(long runningMs) {
-    policy.setCandidates(
+  /** Returns the nodes of the placement, or none unless this node is among them. */
+  List<String> listCandidates() {
+    return isCandidate() ? monitor.candidates() : List.of();
+  }
+
+  /** Reacts to the placement, the ownership and the evidence on the writer. */
+  void runTick() {
+    monitor.setCandidates(
         host.placements().getValue(partition).map(Placement::writers).orElse(List.of()));
     followOwnership();
-    policy.advanceTime(runningMs);
+    monitor.updateVerdict();
     if (phase instanceof Writing writing
         && getOwnership().epoch() > writing.writer().segment().id().epoch()) {
       writing.writer().stopWriting(getOwnership().writer() + " has taken over");
     }
-    if (policy.isWriterSilent() && !sealReply.isDone()) {
+    if (monitor.verdict().hasFailed() && !sealReply.isDone()) {
       sealReply.completeExceptionally(
-          new UnavailableException("the writer stopped answering during a handoff"));
+          new UnavailableException("the writer failed during a handoff"));
     }
     if (droppedIdCount > 0 && !isSecondStandby()) {
       resumeWindowReplication();
     }
     boolean needsState =
-        !isStandby() || policy.isCandidate() || getOwnership().writer().equals(host.nodeName());
+        !isStandby() || isCandidate() || getOwnership().writer().equals(host.nodeName());
     if (!needsState && state.window().idCount() > 0) {
       state = createEmptyState();
     }
   }
 
-  boolean isRouteReadOverdue() {
-    return policy.isRouteReadOverdue();
-  }
-
-  void suspectIsolation() {
-    policy.suspectIsolation();
-  }
-
-  Optional<String> findLateStandby() {
-    return policy.findLateStandby();
-  }
-
-  void applyStandbyReply(TailReply reply) {
-    host.directory().offerOwnership(partition, reply.ownership());
-    policy.recordStandbyReply();
-  }
-
-  void applyHeartbeat(HeartbeatRequest request, HeartbeatReply reply, long sentMs) {
-    answeredHeartbeatSentMs = sentMs;
+  void applyHeartbeat(String nodeName, HeartbeatRequest request, HeartbeatReply reply) {
     host.directory().offerOwnership(partition, reply.ownership());
     followOwnership();
-    StateDelta delta = reply.delta();
-    if (delta != null && reply.ownership().writer().equals(getOwnership().writer())) {
-      boolean isApplicable = isStandby() && request.fromIndex() <= state.window().endIndex();
-      if (isApplicable) {
-        state.applyDelta(delta);
-      }
-      policy.recordHeartbeat(isApplicable && delta.isComplete(), reply.isStopping());
+    if (!nodeName.equals(getOwnership().writer())) {
+      return;
     }
+    StateDelta delta = reply.delta();
+    boolean isInSync = false;
+    if (delta != null && isStandby() && request.fromIndex() <= state.window().endIndex()) {
+      state.applyDelta(delta);
+      isInSync = delta.isComplete();
+    }
+    monitor.recordHeartbeat(reply, isInSync);
   }
 
   /**
@@ -216,14 +196,21 @@ final class PartitionAgent {
    * receiveCount} partitions.
    */
   void maybeAcquirePartition(long receiveCount) {
-    if (host.loop().monotonicMs() < nextAttemptMs) {
-      return;
+    if (host.loop().monotonicMs() >= nextAttemptMs) {
+      monitor
+          .chooseAcquisition()
+          .ifPresentOrElse(action -> startAttempt(action, receiveCount), () -> failureCount = 0);
     }
+  }
+
+  private boolean isCandidate() {
+    return monitor.getOwnIndex() >= 0;
+  }
+
+  private void startAttempt(Acquisition action, long receiveCount) {
     WriterContext context = host.writers();
-    AcquisitionPolicy.Action action = policy.chooseAction();
     switch (action) {
-      case NONE, EVACUATE -> failureCount = 0;
-      case PROBE_LOG -> probe.maybeSampleEnd();
+      case EVACUATE -> throw new IllegalArgumentException("only a PartitionEvacuator evacuates");
       case CREATE ->
           awaitAttempt(
               action,
@@ -240,7 +227,7 @@ final class PartitionAgent {
                 current -> phaseNumber == attemptNumber && isTakeoverNeeded(current)));
       }
       case RECEIVE -> {
-        if (receiveCount < policy.getMaxReceiveCount()) {
+        if (receiveCount < RebalancePolicy.getMaxReceiveCount(monitor.isWriterDraining())) {
           awaitAttempt(
               action, Handoff.receivePartition(context, partition, state, this::requestSeal));
         }
@@ -248,22 +235,18 @@ final class PartitionAgent {
     }
   }
 
-  /** A new epoch shows that its writer made progress, also if that is the same node. */
   private void followOwnership() {
     Ownership ownership = getOwnership();
-    policy.setWriter(ownership.writer());
-    if (ownership.epoch() > knownEpoch) {
-      knownEpoch = ownership.epoch();
-      policy.recordLogGrowth();
-    }
-    evacuator.releaseWriterBelow(knownEpoch);
+    monitor.setOwnership(ownership);
+    evacuator.releaseWriterBelow(ownership.epoch());
   }
 
   private boolean isTakeoverNeeded(Segment current) {
     host.directory().offerSegment(current);
     followOwnership();
-    policy.recordRouteRead();
-    return !evacuator.isInProgress() && policy.chooseAction() == AcquisitionPolicy.Action.TAKE_OVER;
+    monitor.updateVerdict();
+    return !evacuator.isInProgress()
+        && monitor.chooseAcquisition().equals(Optional.of(Acquisition.TAKE_OVER));
   }
 
   private CompletableFuture<StateDelta> requestSeal(Segment successor) {
@@ -278,8 +261,7 @@ final class PartitionAgent {
     return sealReply;
   }
 
-  private void awaitAttempt(
-      AcquisitionPolicy.Action action, CompletableFuture<OpenSegment> attempt) {
+  private void awaitAttempt(Acquisition action, CompletableFuture<OpenSegment> attempt) {
     phase = new Acquiring(action);
     long attemptNumber = ++phaseNumber;
     host.loop()
@@ -293,7 +275,7 @@ final class PartitionAgent {
             });
   }
 
-  private void startWriter(AcquisitionPolicy.Action action, OpenSegment segment) {
+  private void startWriter(Acquisition action, OpenSegment segment) {
     LOG.info(
         "Writing segment {} on {} after {}",
         segment.segment().id(),
@@ -311,12 +293,12 @@ final class PartitionAgent {
     evacuator.setWriter(writer);
     failureCount = 0;
     host.directory().offerSegment(segment.segment());
-    if (action == AcquisitionPolicy.Action.RECEIVE) {
+    if (action == Acquisition.RECEIVE) {
       handoff.recordReceipt(previousEnd);
     }
   }
 
-  private void abandonAttempt(AcquisitionPolicy.Action action, Throwable failure) {
+  private void abandonAttempt(Acquisition action, Throwable failure) {
     boolean isTransient = failure instanceof UnavailableException;
     // A conflict only means that another node has, or is getting, the partition.
     if (failureCount++ % FAILURES_PER_LOG_MESSAGE == 0 && !(failure instanceof ConflictException)) {
@@ -325,9 +307,7 @@ final class PartitionAgent {
           .log("{} of partition {} failed: {}", action, partition, failure.getMessage());
     }
     phase = new Standby();
-    if (action == AcquisitionPolicy.Action.TAKE_OVER) {
-      policy.suspectIsolation();
-    }
+
     nextAttemptMs =
         host.loop().monotonicMs() + BACKOFF.drawDelayMs(failureCount, host.writers().random());
   }
@@ -335,7 +315,7 @@ final class PartitionAgent {
   private void handleWriterStop(Segment latest) {
     phase = new Standby();
     host.directory().offerSegment(latest);
-    policy.recordWriterStop(!latest.writer().equals(host.nodeName()));
+    monitor.recordWriterStop(!latest.writer().equals(host.nodeName()));
   }
 
   private PartitionState createEmptyState() {

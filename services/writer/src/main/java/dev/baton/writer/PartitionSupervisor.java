@@ -1,17 +1,19 @@
 package dev.baton.writer;
 
+import dev.baton.common.Medians;
+import dev.baton.log.write.PartitionWriter;
 import dev.baton.logclient.protocol.BatchedPoll;
 import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.HeartbeatRequest;
 import dev.baton.logclient.protocol.Ownership;
-import dev.baton.logclient.protocol.TailReply;
-import dev.baton.logclient.protocol.TailRequest;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -24,7 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class PartitionSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionSupervisor.class);
 
-  private static final int TICKS_PER_HEARTBEAT = 2;
+  private static final FailoverTimeouts TIMEOUTS = FailoverTimeouts.DEFAULT;
+  private static final long TICKS_PER_HEARTBEAT =
+      TIMEOUTS.heartbeatIntervalMs() / TIMEOUTS.tickMs();
 
   private static final long STOP_PROGRESS_TIMEOUT_MS = 4_000;
 
@@ -37,12 +41,13 @@ public final class PartitionSupervisor {
   private final WindowBudget budget;
   private final EvacuationPolicy evacuations;
   private final RetentionManager retention;
-  private final DetectorClock clock;
+  private final FailureEvidence evidence;
   private final BatchedPoll<HeartbeatRequest, HeartbeatReply> heartbeats;
-  private final BatchedPoll<TailRequest, TailReply> standbyLookups;
+
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile Status status =
       new Status(List.of(), List.of("the writers have not started"), 0, 0);
+  private volatile long medianAppendAgeMs;
   private long tickCount;
 
   private boolean isStopping;
@@ -51,11 +56,15 @@ public final class PartitionSupervisor {
 
   public PartitionSupervisor(SupervisorContext host, NodeContext node) {
     this.host = host;
+    this.evacuations = new EvacuationPolicy(host);
+    this.evidence =
+        new FailureEvidence(
+            host, TIMEOUTS, name -> evacuations.getDetector(name).probe(), this::listWriters);
     this.agents =
         IntStream.range(0, host.settings().totalPartitionCount())
-            .mapToObj(partition -> new PartitionAgent(host, partition))
+            .mapToObj(partition -> new PartitionAgent(host, evidence, partition))
             .toList();
-    this.evacuations = new EvacuationPolicy(host);
+
     this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
     this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
     this.heartbeats =
@@ -63,17 +72,11 @@ public final class PartitionSupervisor {
             host.loop(),
             host.transport(),
             WriterMethods.HEARTBEAT,
-            (request, reply, sentMs) ->
-                agents.get(request.partition()).applyHeartbeat(request, reply, sentMs));
-    this.standbyLookups =
-        new BatchedPoll<>(
-            host.loop(),
-            host.transport(),
-            WriterMethods.LOOKUP,
-            (request, reply, _) -> agents.get(request.partition()).applyStandbyReply(reply));
+            (nodeName, request, reply, _) ->
+                agents.get(request.partition()).applyHeartbeat(nodeName, request, reply));
     this.budget = new WindowBudget(host.writers().limits().maxIdCountPerNode());
-    this.clock = new DetectorClock(host.loop().monotonicMs());
-    heartbeats.setRoundTripListener(clock::recordRoundTrip);
+    heartbeats.setRoundTripListener(evidence.peers()::recordReply);
+    node.health().addLatencySource(() -> medianAppendAgeMs);
     node.health().addReadinessCheck(() -> status.problems());
     node.health().addPartitionSource(() -> status.writing());
     Gauge.builder("baton.writer.partitions", () -> status.writing().size())
@@ -104,8 +107,8 @@ public final class PartitionSupervisor {
 
   private void runTick() {
     long nowMs = host.loop().monotonicMs();
-    long runningMs = clock.recordTick(nowMs);
-    agents.forEach(agent -> agent.advanceTime(agent.isInGracePeriod(clock) ? 0 : runningMs));
+    long runningMs = evidence.recordTick();
+    agents.forEach(PartitionAgent::runTick);
     evacuations.startEvacuations(agents, runningMs);
     retention.runDueSteps();
     if (isStopping) {
@@ -114,14 +117,14 @@ public final class PartitionSupervisor {
       acquirePartitions();
     }
     if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
-      detectIsolation();
+
       WindowBudget.Usage usage = budget.adjustCopies(agents);
       endpoints.setWindowLimit(usage.maxIdCountPerWindow());
       sendHeartbeats();
       publishStatus(usage.idCount());
     }
     if (!stopped.isDone()) {
-      host.loop().schedule(DetectorClock.TICK_MS, this::runTick);
+      host.loop().schedule(TIMEOUTS.tickMs(), this::runTick);
     }
   }
 
@@ -135,34 +138,32 @@ public final class PartitionSupervisor {
     }
   }
 
-  /** A node that hears neither the controllers nor the writers of two zones is probably cut off. */
-  private void detectIsolation() {
-    List<PartitionAgent> overdue =
-        agents.stream().filter(PartitionAgent::isRouteReadOverdue).toList();
-    if (overdue.stream()
-            .map(agent -> host.getZone(agent.getOwnership().writer()))
-            .distinct()
-            .count()
-        > 1) {
-      overdue.forEach(PartitionAgent::suspectIsolation);
-    }
-  }
-
+  /** Every node that shares a placement with this one gets a heartbeat, if only an empty one. */
   private void sendHeartbeats() {
+    Set<String> peers = new LinkedHashSet<>();
     for (PartitionAgent agent : agents) {
+      peers.addAll(agent.listCandidates());
       if (agent.isFollowing()) {
+        peers.add(agent.getOwnership().writer());
         heartbeats.addRequest(agent.getOwnership().writer(), agent.createHeartbeat());
-        agent
-            .findLateStandby()
-            .ifPresent(
-                standby -> standbyLookups.addRequest(standby, new TailRequest(agent.partition())));
       }
     }
+    peers.remove(host.nodeName());
+    peers.forEach(heartbeats::addNode);
+    evidence.recordHeartbeats(peers);
     heartbeats.sendRequests();
-    standbyLookups.sendRequests();
+  }
+
+  private List<PartitionWriter> listWriters() {
+    return agents.stream()
+        .flatMap(agent -> agent.getWriting().stream())
+        .map(PartitionAgent.Writing::writer)
+        .toList();
   }
 
   private void publishStatus(long idCount) {
+    medianAppendAgeMs =
+        Medians.findLower(listWriters().stream().mapToLong(PartitionWriter::measureAppendAgeMs));
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionAgent agent : agents) {
       agent

@@ -17,6 +17,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
@@ -33,6 +34,7 @@ public record SupervisorContext(
     WriterDirectory directory,
     TableCache<Placement> placements,
     TableCache<NodeInfo> nodes,
+    TableCache<Demotion> demotions,
     TableCache<LogCluster> logClusters,
     TableCache<Environment> environments,
     MetadataStore metadata,
@@ -65,6 +67,7 @@ public record SupervisorContext(
         log.directory(),
         cluster.awaitTable(Tables.PLACEMENTS),
         cluster.awaitTable(Tables.NODES),
+        cluster.awaitTable(Tables.DEMOTIONS),
         logClusters,
         cluster.awaitTable(Tables.ENVIRONMENTS),
         cluster.metadata(),

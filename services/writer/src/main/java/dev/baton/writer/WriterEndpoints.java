@@ -1,5 +1,8 @@
 package dev.baton.writer;
 
+import dev.baton.common.Feature;
+import dev.baton.common.Futures;
+import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.state.StateDelta;
 import dev.baton.log.write.PartitionWriter;
@@ -49,6 +52,7 @@ final class WriterEndpoints {
     WriterTransport transport = host.transport();
     transport.serveProducerMethods(node, appends::handleAppend, this::handleTails);
     usage.serveMethods(node);
+    transport.serveRelayMethods(node);
     transport.serveMethod(node, WriterMethods.TAIL, this::handleTails);
     transport.serveMethod(
         node,
@@ -79,6 +83,7 @@ final class WriterEndpoints {
   private List<HeartbeatReply> handleHeartbeats(List<HeartbeatRequest> requests) {
     List<HeartbeatReply> replies = new ArrayList<>();
     int remainingIdCount = MAX_HEARTBEAT_ID_COUNT;
+    boolean reportsProgress = host.features().isEnabled(Feature.WRITER_PROGRESS);
     for (HeartbeatRequest request : requests) {
       int maxIdCount = remainingIdCount;
       StateDelta delta =
@@ -90,6 +95,10 @@ final class WriterEndpoints {
           new HeartbeatReply(
               host.directory().getOwnership(request.partition()),
               isStopping.getAsBoolean(),
+              findWriting(request.partition())
+                  .filter(_ -> reportsProgress)
+                  .map(writing -> writing.writer().measureAppendAgeMs())
+                  .orElse(0L),
               delta));
     }
     return replies;

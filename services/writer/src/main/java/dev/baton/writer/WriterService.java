@@ -16,6 +16,7 @@ public final class WriterService implements Service {
 
   private WriterService(NodeContext node, EventLoop loop, SegmentStores stores) {
     log = new RemotePartitionedLog(loop, new SecureRandom(), node.cluster(), stores);
+    log.reportTo(node.health());
     writers =
         new PartitionSupervisor(
             SupervisorContext.create(

@@ -32,6 +32,9 @@ public final class Tables {
   /** By decimal partition; written by the controller leader. */
   public static final Table<Placement> PLACEMENTS = new Table<>("placements", Placement.class, 1);
 
+  /** By node name. Only the leader writes it. */
+  public static final Table<Demotion> DEMOTIONS = new Table<>("demotions", Demotion.class, 0);
+
   /** By {@link ConsumerProgress#key()}. */
   public static final Table<ConsumerProgress> CONSUMERS =
       new Table<>("consumers", ConsumerProgress.class, 0);

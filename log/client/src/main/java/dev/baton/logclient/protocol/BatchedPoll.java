@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Asks about many partitions with one call per node. A node whose previous call is unanswered is
@@ -19,7 +19,7 @@ public final class BatchedPoll<Q, R> {
 
   /** Receives each reply with its request, and the monotonic time at which that was sent. */
   public interface ReplyHandler<Q, R> {
-    void handleReply(Q request, R reply, long sentMs);
+    void handleReply(String nodeName, Q request, R reply, long sentMs);
   }
 
   private final EventLoop loop;
@@ -28,7 +28,7 @@ public final class BatchedPoll<Q, R> {
   private final ReplyHandler<Q, R> handler;
   private final Map<String, List<Q>> requestsByNode = new LinkedHashMap<>();
   private final Set<String> unansweredNodes = new HashSet<>();
-  private LongConsumer roundTripListener = _ -> {};
+  private ObjLongConsumer<String> roundTripListener = (_, _) -> {};
 
   public BatchedPoll(
       EventLoop loop,
@@ -41,14 +41,23 @@ public final class BatchedPoll<Q, R> {
     this.handler = handler;
   }
 
-  /** Calls {@code listener} with the duration of each answered call, in milliseconds. */
-  public void setRoundTripListener(LongConsumer listener) {
+  /**
+   * Calls {@code listener} with the node and the duration of each answered call, in milliseconds.
+   */
+  public void setRoundTripListener(ObjLongConsumer<String> listener) {
     roundTripListener = listener;
   }
 
   public void addRequest(String nodeName, Q request) {
     if (!unansweredNodes.contains(nodeName)) {
       requestsByNode.computeIfAbsent(nodeName, _ -> new ArrayList<>()).add(request);
+    }
+  }
+
+  /** Calls {@code nodeName} also if no request is added for it. */
+  public void addNode(String nodeName) {
+    if (!unansweredNodes.contains(nodeName)) {
+      requestsByNode.computeIfAbsent(nodeName, _ -> new ArrayList<>());
     }
   }
 
@@ -65,9 +74,9 @@ public final class BatchedPoll<Q, R> {
         transport.callNode(nodeName, method, requests, TIMEOUT_MS),
         replies -> {
           unansweredNodes.remove(nodeName);
-          roundTripListener.accept(loop.monotonicMs() - sentMs);
+          roundTripListener.accept(nodeName, loop.monotonicMs() - sentMs);
           for (int i = 0; i < replies.size(); i++) {
-            handler.handleReply(requests.get(i), replies.get(i), sentMs);
+            handler.handleReply(nodeName, requests.get(i), replies.get(i), sentMs);
           }
         },
         _ -> unansweredNodes.remove(nodeName));

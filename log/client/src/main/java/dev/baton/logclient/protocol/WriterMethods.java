@@ -62,6 +62,13 @@ public final class WriterMethods {
                       buffer -> BinaryFields.writeRecords(buffer, records)),
               bytes -> BinaryFields.readRecords(ByteBuffer.wrap(bytes))));
 
+  static final RpcMethod<RelayRequest, byte[]> RELAY =
+      new RpcMethod<>("writer.relay", createCodec(RelayRequest::readFrom), Codec.BYTES);
+
+  /** {@link #RELAY} on connections of its own, so that no heartbeat waits behind a batch. */
+  static final RpcMethod<RelayRequest, byte[]> RELAY_BATCHES =
+      new RpcMethod<>("writer.relay-batches", RELAY.requestCodec(), Codec.BYTES);
+
   private WriterMethods() {}
 
   private static <T extends BinaryValue> Codec<T> createCodec(Function<ByteBuffer, T> reader) {

@@ -2,40 +2,99 @@ package dev.baton.logclient.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
-import dev.baton.common.UnavailableException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import dev.baton.transport.rpc.Codec;
-import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls ingest nodes by name, and serves this node's methods on its loop. A call to this node
- * itself skips encoding and the network. Confined to the loop.
+ * itself skips encoding and the network, and one over a failed link goes through a relay. Confined
+ * to the loop.
  */
 public final class WriterTransport {
+  /** Until then a dead node's partitions are taken over, and need no new connections. */
+  private static final long WIDE_SEARCH_DELAY_MS = 1_200;
+
+  private static final int STANDBYS_PER_SEARCH_ROUND = 3;
+
   private final EventLoop loop;
-  private final RpcClient rpc;
-  private final TableCache<NodeInfo> nodes;
+  private final RandomGenerator random;
+  private final FeatureGate features;
+  private final NodeCaller caller;
+  private final RelaySelector relays;
+  private final Function<String, List<String>> standbysByWriter;
+  private final Cancellable registrySubscription;
+  private final Map<String, PeerLink> links = new HashMap<>();
   private final Map<RpcMethod<?, ?>, Function<?, ?>> localHandlers = new HashMap<>();
   private @Nullable String localNode;
 
-  /** Blocks until the node registry has loaded. */
-  public WriterTransport(EventLoop loop, ClusterAccess cluster) {
+  /**
+   * Blocks until the node registry has loaded.
+   *
+   * @param standbysByWriter a writer keeps a partition while a standby reaches it, so its standbys
+   *     are the relays of last resort
+   */
+  public WriterTransport(
+      EventLoop loop,
+      RandomGenerator random,
+      ClusterAccess cluster,
+      Function<String, List<String>> standbysByWriter) {
+    TableCache<NodeInfo> nodes = cluster.awaitTable(Tables.NODES);
     this.loop = loop;
-    this.rpc = cluster.rpc();
-    this.nodes = cluster.awaitTable(Tables.NODES);
+    this.random = random;
+    this.features = cluster.watchFeatures();
+    this.caller = new NodeCaller(cluster.rpc(), nodes);
+    this.relays = new RelaySelector(loop, random, caller, nodes, cluster.zone());
+    this.standbysByWriter = standbysByWriter;
+    this.registrySubscription = nodes.addListener(_ -> relays.invalidateRegistry());
+  }
+
+  /** To be called twice a second. Returns the round trip to the fastest other zone. */
+  public long pingZones() {
+    long roundTripMs = relays.measureRoundTripMs();
+    if (features.isEnabled(Feature.RELAYS)) {
+      relays.pingRelays();
+    }
+    return roundTripMs;
+  }
+
+  /** Returns the nodes that this process has just called through a relay, in order. */
+  public List<String> listRelayedNodes() {
+    return links.entrySet().stream()
+        .filter(link -> link.getValue().isRelayed())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** Thread-safe. */
+  public void close() {
+    registrySubscription.cancel();
+  }
+
+  /** Relays calls for other processes, on the network threads. */
+  public void serveRelayMethods(NodeContext node) {
+    node.rpc().addMethod(WriterMethods.RELAY, caller::relayCall);
+    node.rpc().addMethod(WriterMethods.RELAY_BATCHES, caller::relayBatches);
   }
 
   public <Q, R> void serveMethod(
@@ -67,12 +126,26 @@ public final class WriterTransport {
     if (nodeName.equals(localNode)) {
       return getLocalHandler(method).apply(request);
     }
-    return nodes
-        .getValue(nodeName)
-        .map(node -> rpc.call(node.rpcEndpoint(), method, request, timeoutMs))
-        .orElseGet(() ->
-            CompletableFuture.failedFuture(
-                new UnavailableException("node \"" + nodeName + "\" is not registered")));
+    if (!features.isEnabled(Feature.RELAYS) || !caller.isRegistered(nodeName)) {
+      return caller.callDirectly(nodeName, method, request, timeoutMs);
+    }
+    return links
+        .computeIfAbsent(
+            nodeName,
+            target -> new PeerLink(loop, caller, target, searchMs -> listRelays(target, searchMs)))
+        .sendCall(method, request, timeoutMs);
+  }
+
+  private List<String> listRelays(String target, long searchMs) {
+    List<String> standbys =
+        new ArrayList<>(
+            searchMs < WIDE_SEARCH_DELAY_MS ? List.of() : standbysByWriter.apply(target));
+    Collections.shuffle(standbys, random);
+    return Stream.concat(
+            relays.listRelays().stream(), standbys.stream().limit(STANDBYS_PER_SEARCH_ROUND))
+        .filter(relay -> !relay.equals(target) && !relay.equals(localNode))
+        .distinct()
+        .toList();
   }
 
   @SuppressWarnings("unchecked") // serveMethod stores each handler under the method of its types.

@@ -111,9 +111,14 @@ public final class PartitionWriter {
     if (phase == Phase.STOPPED) {
       return nowMs - stallStartMs;
     }
-    return Math.max(
-        acks.measureOldestWait(),
-        appendsInFlight.isEmpty() ? 0 : nowMs - appendsInFlight.element().startMs());
+    return Math.max(acks.measureOldestWait(), measureAppendAgeMs());
+  }
+
+  /** Returns the age of its oldest unconfirmed append, which excludes the wait in its own queue. */
+  public long measureAppendAgeMs() {
+    return appendsInFlight.isEmpty()
+        ? 0
+        : context.loop().monotonicMs() - appendsInFlight.element().startMs();
   }
 
   /** Returns what readers may read, with its freshness on this process's clock. */

@@ -209,6 +209,7 @@ public final class SimulatedCluster {
         new RemotePartitionedLog(process, simulation.random(), access, stores);
     NodeHealth health = new NodeHealth();
     health.setPhase(NodeStatus.Phase.RUNNING);
+    log.reportTo(health);
     PartitionSupervisor writers = null;
     if (ingestNames.contains(name)) {
       NodeContext context =

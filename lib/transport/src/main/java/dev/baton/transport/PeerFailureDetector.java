@@ -1,0 +1,104 @@
+package dev.baton.transport;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Classifies peers by how they answer this process's requests. A peer's silence starts with the
+ * first request after its latest reply, so one that is not asked is not suspected. Not thread-safe.
+ */
+public final class PeerFailureDetector {
+  private static final int SAMPLE_COUNT = 5;
+
+  /** What the requests so far show about one peer. */
+  public enum State {
+    /** It has never replied. */
+    UNKNOWN,
+    ALIVE,
+    /** Its usual round trip, or its present silence, has reached {@code slowRoundTripMs}. */
+    SLOW,
+    /** Its silence has reached {@code silenceTimeoutMs}. */
+    SUSPECTED;
+
+    public boolean isResponsive() {
+      return this == ALIVE || this == SLOW;
+    }
+  }
+
+  private static final class Peer {
+    final long[] roundTripsMs = new long[SAMPLE_COUNT];
+    long replyCount;
+    long medianRoundTripMs;
+    OptionalLong silenceStartMs = OptionalLong.empty();
+  }
+
+  private final LongSupplier clockMs;
+  private final long slowRoundTripMs;
+  private final long silenceTimeoutMs;
+  private final Map<String, Peer> peers = new HashMap<>();
+
+  public PeerFailureDetector(LongSupplier clockMs, long slowRoundTripMs, long silenceTimeoutMs) {
+    this.clockMs = clockMs;
+    this.slowRoundTripMs = slowRoundTripMs;
+    this.silenceTimeoutMs = silenceTimeoutMs;
+  }
+
+  public void recordRequest(String name) {
+    Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
+    if (peer.silenceStartMs.isEmpty()) {
+      peer.silenceStartMs = OptionalLong.of(clockMs.getAsLong());
+    }
+  }
+
+  public void recordReply(String name, long roundTripMs) {
+    Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
+    peer.silenceStartMs = OptionalLong.empty();
+    peer.roundTripsMs[(int) (peer.replyCount++ % SAMPLE_COUNT)] = roundTripMs;
+    long[] sorted = peer.roundTripsMs.clone();
+    Arrays.sort(sorted);
+    peer.medianRoundTripMs = sorted[SAMPLE_COUNT / 2];
+  }
+
+  /** Makes every peer that is not in {@code names} unknown. */
+  public void retainPeers(Collection<String> names) {
+    peers.keySet().retainAll(names);
+  }
+
+  /** Makes a peer unknown until its next reply. Its silence continues. */
+  public void forgetReplies(String name) {
+    peers.computeIfAbsent(name, _ -> new Peer()).replyCount = 0;
+  }
+
+  public State getState(String name) {
+    Peer peer = peers.get(name);
+    if (peer == null || peer.replyCount == 0) {
+      return State.UNKNOWN;
+    }
+    if (measureSilenceMs(name) >= silenceTimeoutMs) {
+      return State.SUSPECTED;
+    }
+    return measureDelayMs(name) >= slowRoundTripMs ? State.SLOW : State.ALIVE;
+  }
+
+  public long measureSilenceMs(String name) {
+    Peer peer = peers.get(name);
+    return peer == null || peer.silenceStartMs.isEmpty()
+        ? 0
+        : clockMs.getAsLong() - peer.silenceStartMs.getAsLong();
+  }
+
+  /** Returns the median of the latest five round trips, of which missing ones count as 0. */
+  public long getRoundTripMs(String name) {
+    Peer peer = peers.get(name);
+    return peer == null ? 0 : peer.medianRoundTripMs;
+  }
+
+  /** Returns the usual round trip or the present silence, whichever is longer. */
+  public long measureDelayMs(String name) {
+    return Math.max(getRoundTripMs(name), measureSilenceMs(name));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.baton.logclient.protocol;
+
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.transport.rpc.Codec;
+import dev.baton.transport.rpc.RpcClient;
+import dev.baton.transport.rpc.RpcMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Calls nodes by name, directly or through a relay, and acts as a relay. Thread-safe. */
+final class NodeCaller {
+  private static final int MAX_RELAYED_BYTES = 32 << 20;
+
+  private final RpcClient rpc;
+  private final TableCache<NodeInfo> nodes;
+  private final Semaphore relayedBytes = new Semaphore(MAX_RELAYED_BYTES);
+
+  NodeCaller(RpcClient rpc, TableCache<NodeInfo> nodes) {
+    this.rpc = rpc;
+    this.nodes = nodes;
+  }
+
+  boolean isRegistered(String nodeName) {
+    return nodes.getEntry(nodeName).isPresent();
+  }
+
+  <Q, R> CompletableFuture<R> callDirectly(
+      String target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    return nodes
+        .getValue(target)
+        .map(node -> rpc.call(node.rpcEndpoint(), method, request, timeoutMs))
+        .orElseGet(() ->
+            CompletableFuture.failedFuture(
+                new UnavailableException("node \"" + target + "\" is not registered")));
+  }
+
+  <Q, R> CompletableFuture<R> callThroughRelay(
+      String relay, String target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    boolean carriesBatches =
+        method.equals(WriterMethods.APPEND) || method.equals(WriterMethods.READ);
+    byte[] payload = method.requestCodec().encoder().apply(request);
+    return callDirectly(
+            relay,
+            carriesBatches ? WriterMethods.RELAY_BATCHES : WriterMethods.RELAY,
+            new RelayRequest(target, method.name(), timeoutMs, payload),
+            timeoutMs)
+        .thenApply(method.replyCodec().decoder());
+  }
+
+  /** Serves {@link WriterMethods#RELAY}. */
+  CompletableFuture<byte[]> relayCall(RelayRequest request) {
+    return request.isPing()
+        ? CompletableFuture.completedFuture(request.payload())
+        : callDirectly(
+            request.target(),
+            new RpcMethod<>(request.methodName(), Codec.BYTES, Codec.BYTES),
+            request.payload(),
+            request.timeoutMs());
+  }
+
+  /** Serves {@link WriterMethods#RELAY_BATCHES}. */
+  CompletableFuture<byte[]> relayBatches(RelayRequest request) {
+    int byteCount = Math.min(request.payload().length, MAX_RELAYED_BYTES / 2);
+    if (!relayedBytes.tryAcquire(byteCount)) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException(
+              "the relay's queue has reached its limit of " + MAX_RELAYED_BYTES + " bytes"));
+    }
+    return relayCall(request).whenComplete((_, _) -> relayedBytes.release(byteCount));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.baton.logclient.protocol;
+
+import dev.baton.common.DeadlineTimer;
+import dev.baton.common.EventLoop;
+import dev.baton.common.UnavailableException;
+import dev.baton.transport.rpc.RpcMethod;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's path to one ingest node. A late or failed call starts pings on the path in use,
+ * and if those are late too, on the others. The first path that answers promptly is taken, so none
+ * changes if the node itself is slow or dead. Confined to the loop.
+ */
+final class PeerLink {
+  /** A path whose ping takes longer is not used. */
+  static final long MAX_ROUND_TRIP_MS = 150;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final long CHECK_INTERVAL_MS = 100;
+  private static final long LATE_CALL_MS = 200;
+  private static final long SEARCH_INTERVAL_MS = 400;
+  private static final long PING_TIMEOUT_MS = 4_000;
+
+  /** How long the direct path must answer promptly before it replaces a working relay. */
+  private static final long RETURN_DELAY_MS = 3_000;
+
+  private static final String DIRECT = "";
+
+  private sealed interface State {}
+
+  private record Working() implements State {}
+
+  private record Pinging(long startMs) implements State {}
+
+  private record Searching(long startMs, long nextRoundMs) implements State {}
+
+  private record Call(CompletableFuture<?> reply, long sentMs) {}
+
+  private final EventLoop loop;
+  private final NodeCaller caller;
+  private final String target;
+  private final LongFunction<List<String>> relayCandidates;
+  private final DeadlineTimer timer;
+
+  /** In the order of sending. They are polled, which costs less than a callback on the loop. */
+  private final List<Call> calls = new ArrayList<>();
+
+  private State state = new Working();
+
+  /** The relay's name, or {@link #DIRECT}. */
+  private String path = DIRECT;
+
+  private long nextDirectPingMs = Long.MIN_VALUE;
+  private long directSuccessStartMs;
+  private boolean hasDirectPingSucceeded;
+
+  /** {@code relayCandidates} receives the duration of the search so far, in milliseconds. */
+  PeerLink(
+      EventLoop loop,
+      NodeCaller caller,
+      String target,
+      LongFunction<List<String>> relayCandidates) {
+    this.loop = loop;
+    this.caller = caller;
+    this.target = target;
+    this.relayCandidates = relayCandidates;
+    this.timer = new DeadlineTimer(loop, this::checkCalls);
+  }
+
+  boolean isRelayed() {
+    return !path.equals(DIRECT) && loop.monotonicMs() < nextDirectPingMs + RETURN_DELAY_MS;
+  }
+
+  /** Fails as unavailable, with an unknown outcome, if the path changes before the reply. */
+  <Q, R> CompletableFuture<R> sendCall(RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    long nowMs = loop.monotonicMs();
+    CompletableFuture<R> reply = callOnPath(path, method, request, timeoutMs).copy();
+    calls.add(new Call(reply, nowMs));
+    timer.runNoLaterThan(nowMs + CHECK_INTERVAL_MS);
+    return reply;
+  }
+
+  private <Q, R> CompletableFuture<R> callOnPath(
+      String relay, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    return relay.equals(DIRECT)
+        ? caller.callDirectly(target, method, request, timeoutMs)
+        : caller.callThroughRelay(relay, target, method, request, timeoutMs);
+  }
+
+  private void checkCalls() {
+    long nowMs = loop.monotonicMs();
+    boolean hasFailure = calls.stream().anyMatch(call -> call.reply().isCompletedExceptionally());
+    calls.removeIf(call -> call.reply().isDone());
+    if (hasFailure || (!calls.isEmpty() && nowMs - calls.getFirst().sentMs() >= LATE_CALL_MS)) {
+      testPaths(nowMs);
+    } else if (calls.isEmpty()) {
+      state = new Working();
+    }
+    if (!path.equals(DIRECT) && nowMs >= nextDirectPingMs) {
+      testDirectPath(nowMs);
+    }
+    if (!calls.isEmpty()) {
+      timer.runNoLaterThan(nowMs + CHECK_INTERVAL_MS);
+    }
+  }
+
+  private void testPaths(long nowMs) {
+    switch (state) {
+      case Working _ -> {
+        state = new Pinging(nowMs);
+        pingPath(path, () -> state = new Working());
+      }
+      case Pinging(long startMs) when nowMs - startMs >= MAX_ROUND_TRIP_MS ->
+          searchPath(startMs, nowMs);
+      case Searching(long startMs, long nextRoundMs) when nowMs >= nextRoundMs ->
+          searchPath(startMs, nowMs);
+      case Pinging _, Searching _ -> {}
+    }
+  }
+
+  private void searchPath(long startMs, long nowMs) {
+    state = new Searching(startMs, nowMs + SEARCH_INTERVAL_MS);
+    List<String> candidates = new ArrayList<>(List.of(DIRECT));
+    candidates.addAll(relayCandidates.apply(nowMs - startMs));
+    for (String candidate : candidates) {
+      pingPath(
+          candidate,
+          () -> {
+            if (state instanceof Searching) {
+              usePath(candidate);
+            }
+          });
+    }
+  }
+
+  private void testDirectPath(long nowMs) {
+    nextDirectPingMs = nowMs + SEARCH_INTERVAL_MS;
+    if (!hasDirectPingSucceeded) {
+      directSuccessStartMs = nowMs;
+    }
+    hasDirectPingSucceeded = false;
+    pingPath(
+        DIRECT,
+        () -> {
+          hasDirectPingSucceeded = true;
+          if (nowMs - directSuccessStartMs >= RETURN_DELAY_MS) {
+            usePath(DIRECT);
+          }
+        });
+  }
+
+  /** The ping waits behind this process's batches, so it also finds a link that is too slow. */
+  private void pingPath(String relay, Runnable promptReplyListener) {
+    long sentMs = loop.monotonicMs();
+    loop.onCompletion(
+        callOnPath(relay, WriterMethods.LOOKUP, List.of(), PING_TIMEOUT_MS),
+        _ -> {
+          if (loop.monotonicMs() - sentMs <= MAX_ROUND_TRIP_MS) {
+            promptReplyListener.run();
+          }
+        },
+        _ -> {});
+  }
+
+  private void usePath(String relay) {
+    state = new Working();
+    if (relay.equals(path)) {
+      return;
+    }
+    LOG.info("Calling {} {}", target, relay.equals(DIRECT) ? "directly again" : "through " + relay);
+    path = relay;
+    hasDirectPingSucceeded = false;
+    List<Call> abandoned = List.copyOf(calls);
+    calls.clear();
+    UnavailableException failure = new UnavailableException("the path to " + target + " changed");
+    abandoned.forEach(call -> call.reply().completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.baton.writer;
+
+import dev.baton.common.Medians;
+import dev.baton.log.write.PartitionWriter;
+import dev.baton.transport.PeerFailureDetector;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** What one node observes of its peers and of itself, for all partitions. Confined to the loop. */
+final class FailureEvidence {
+  /** Creating a trial segment takes about as long as this many appends. */
+  private static final int APPENDS_PER_TRIAL = 2;
+
+  private final SupervisorContext host;
+  private final FailoverTimeouts timeouts;
+  private final LocalHealth health;
+  private final MetadataProbe metadata;
+  private final Function<String, ClusterProbe> clusterProbes;
+  private final Supplier<List<PartitionWriter>> localWriters;
+
+  /** Valid for one tick. */
+  private final Map<String, Long> appendDurationsMs = new HashMap<>();
+
+  private Collection<List<String>> peersByZone = List.of();
+
+  FailureEvidence(
+      SupervisorContext host,
+      FailoverTimeouts timeouts,
+      Function<String, ClusterProbe> clusterProbes,
+      Supplier<List<PartitionWriter>> localWriters) {
+    this.host = host;
+    this.timeouts = timeouts;
+    this.clusterProbes = clusterProbes;
+    this.localWriters = localWriters;
+    this.health = new LocalHealth(timeouts, host.loop()::monotonicMs);
+    this.metadata = new MetadataProbe(host.loop(), host.writers().routes(), timeouts);
+  }
+
+  FailoverTimeouts timeouts() {
+    return timeouts;
+  }
+
+  LocalHealth health() {
+    return health;
+  }
+
+  PeerFailureDetector peers() {
+    return health.peers();
+  }
+
+  MetadataProbe metadata() {
+    return metadata;
+  }
+
+  /** Records a round of heartbeats to {@code nodeNames}, and forgets all other nodes. */
+  void recordHeartbeats(Set<String> nodeNames) {
+    peers().retainPeers(nodeNames);
+    nodeNames.forEach(peers()::recordRequest);
+    Map<String, List<String>> zones =
+        nodeNames.stream()
+            .collect(Collectors.groupingBy(host::getZone, HashMap::new, Collectors.toList()));
+    zones.remove(host.getZone(host.nodeName()));
+    // In a cluster of one zone, each node is a failure domain.
+    peersByZone = zones.isEmpty() ? nodeNames.stream().map(List::of).toList() : zones.values();
+  }
+
+  /** Returns for how long the tick counts against a log cluster: less under overload. */
+  long recordTick() {
+    appendDurationsMs.clear();
+    health.recordTick(peersByZone);
+    return timeouts.tickMs()
+        * timeouts.silenceMs()
+        / (timeouts.silenceMs() + health.state().extraTimeoutMs());
+  }
+
+  /**
+   * Returns how long this node's appends to {@code logCluster} take; very long until that is known.
+   * Idle writers show nothing, so a trial confirms a short duration.
+   */
+  long measureAppendMs(String logCluster) {
+    return appendDurationsMs.computeIfAbsent(logCluster, this::sampleAppends);
+  }
+
+  private long sampleAppends(String logCluster) {
+    List<PartitionWriter> writers =
+        localWriters.get().stream()
+            .filter(writer -> writer.segment().logCluster().equals(logCluster))
+            .toList();
+    long writersMs =
+        Math.max(
+            writers.stream().mapToLong(PartitionWriter::measureAppendAgeMs).max().orElse(0),
+            Medians.findLower(writers.stream().mapToLong(PartitionWriter::getMaxAckLatencyMs)));
+    ClusterProbe probe = clusterProbes.apply(logCluster);
+    if (writersMs >= timeouts.slowMs()) {
+      return Math.max(writersMs, probe.measureTrialMs() / APPENDS_PER_TRIAL);
+    }
+    probe.refreshTrial();
+    return probe.hasTrialResult()
+        ? Math.max(writersMs, probe.measureTrialMs() / APPENDS_PER_TRIAL)
+        : Integer.MAX_VALUE;
+  }
+}

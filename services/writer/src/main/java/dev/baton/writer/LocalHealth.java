@@ -1,0 +1,120 @@
+package dev.baton.writer;
+
+import dev.baton.common.Medians;
+import dev.baton.transport.PeerFailureDetector;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides whether this node can trust what it observes of its peers. It judges by its own ticks and
+ * by the fastest zone, so no fault of one other zone changes its state. Confined to the loop.
+ */
+final class LocalHealth {
+  private static final double LATENESS_SMOOTHING_FACTOR = 0.1;
+
+  /** Under overload the longest round trips are about this multiple of the usual one. */
+  private static final int TIMEOUT_PER_DELAY = 20;
+
+  private static final long MIN_PAUSE_MS = 2_000;
+  private static final long MAX_RESUMING_MS = 10_000;
+
+  sealed interface State {
+    /** Returns what the state adds to each timeout. */
+    default long extraTimeoutMs() {
+      return 0;
+    }
+  }
+
+  record Healthy() implements State {}
+
+  /** A pause ended {@code elapsedMs} ago. Peers that shared it may still be paused or busy. */
+  record Resuming(long elapsedMs) implements State {}
+
+  /** This node, or every zone, is slow. Takeovers would add to the load. */
+  record Overloaded(long extraTimeoutMs) implements State {}
+
+  /** No zone answers. */
+  record Isolated(long extraTimeoutMs) implements State {}
+
+  private final FailoverTimeouts timeouts;
+  private final LongSupplier monotonicMs;
+  private final PeerFailureDetector peers;
+  private State state = new Healthy();
+  private long lastTickMs;
+  private long runningMsAtLastTick;
+  private double meanLatenessMs;
+  private long pauseEndMs;
+  private long resumingEndMs;
+
+  LocalHealth(FailoverTimeouts timeouts, LongSupplier monotonicMs) {
+    this.timeouts = timeouts;
+    this.monotonicMs = monotonicMs;
+    this.lastTickMs = monotonicMs.getAsLong();
+    this.peers =
+        new PeerFailureDetector(this::readRunningMs, timeouts.slowMs(), timeouts.silenceMs());
+  }
+
+  PeerFailureDetector peers() {
+    return peers;
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Returns the monotonic time since this node's start, without its own pauses. */
+  long readRunningMs() {
+    return runningMsAtLastTick + Math.min(monotonicMs.getAsLong() - lastTickMs, timeouts.slowMs());
+  }
+
+  /** Updates the state. {@code peersByZone} are the nodes that receive this one's heartbeats. */
+  void recordTick(Collection<List<String>> peersByZone) {
+    long elapsedMs = monotonicMs.getAsLong() - lastTickMs;
+    long stepMs = Math.min(elapsedMs, timeouts.slowMs());
+    lastTickMs += elapsedMs;
+    runningMsAtLastTick += stepMs;
+    meanLatenessMs +=
+        LATENESS_SMOOTHING_FACTOR * (Math.max(0, stepMs - timeouts.tickMs()) - meanLatenessMs);
+    if (elapsedMs >= MIN_PAUSE_MS) {
+      pauseEndMs = runningMsAtLastTick;
+      resumingEndMs =
+          Math.max(resumingEndMs, pauseEndMs + Math.min(elapsedMs / 3, MAX_RESUMING_MS));
+    }
+    long silenceMs = measureSilenceOfAllZones(peersByZone);
+    long extraTimeoutMs = computeExtraTimeoutMs(peersByZone);
+    if (runningMsAtLastTick < resumingEndMs) {
+      state = new Resuming(runningMsAtLastTick - pauseEndMs);
+    } else if (silenceMs >= timeouts.slowMs()) {
+      state = new Isolated(extraTimeoutMs);
+      if (silenceMs >= timeouts.silenceMs() + extraTimeoutMs) {
+        // Links return one by one, and the first must not turn the others' silence into evidence.
+        peersByZone.forEach(zone -> zone.forEach(peers::forgetReplies));
+      }
+    } else {
+      state = extraTimeoutMs > 0 ? new Overloaded(extraTimeoutMs) : new Healthy();
+    }
+  }
+
+  private long measureSilenceOfAllZones(Collection<List<String>> peersByZone) {
+    return peersByZone.size() < 2
+        ? 0
+        : peersByZone.stream()
+            .flatMap(List::stream)
+            .mapToLong(peers::measureSilenceMs)
+            .min()
+            .orElse(0);
+  }
+
+  private long computeExtraTimeoutMs(Collection<List<String>> peersByZone) {
+    long roundTripMs =
+        peersByZone.stream()
+            .mapToLong(zone -> Medians.findLower(zone.stream().mapToLong(peers::getRoundTripMs)))
+            .min()
+            .orElse(0);
+    // A round trip waits for two loops.
+    long delayMs = Math.max(roundTripMs, Math.round(2 * meanLatenessMs));
+    return Math.clamp(TIMEOUT_PER_DELAY * delayMs, timeouts.silenceMs(), timeouts.maxWaitMs())
+        - timeouts.silenceMs();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.baton.writer;
+
+import dev.baton.transport.PeerFailureDetector;
+
+/**
+ * Decides whether a writer has failed, as a pure function of the evidence. A delay counts only if
+ * it is several times what the same work takes this node, so neither a general overload nor this
+ * node's own fault causes a takeover. Safety never depends on it.
+ */
+final class TakeoverPolicy {
+  /** By how much a writer must be slower than this node. */
+  static final int OUTLIER_FACTOR = 3;
+
+  /** Why a writer is in doubt. */
+  enum Symptom {
+    NONE,
+    /** Its node answers late, or not at all. */
+    SILENT,
+    /** Its node does not answer, but only its log can tell whether it has failed. */
+    UNHEARD,
+    /** Its node answers, but confirms no append. */
+    STALLED,
+    /** The controller has demoted its node. */
+    DEMOTED
+  }
+
+  record Verdict(Symptom symptom, boolean hasFailed) {
+    static final Verdict WORKING = new Verdict(Symptom.NONE, false);
+  }
+
+  /**
+   * What a standby knows of a partition's writer.
+   *
+   * @param silenceMs the silence of its node within the present epoch
+   * @param isRival it took the partition from this node, and has not been heard since. Two nodes
+   *     that cannot reach each other must not take a partition back and forth.
+   * @param stallMs for how long it had confirmed nothing at its latest reply
+   * @param unchangedLogMs for how long samples of its log have shown the same end
+   * @param demotedMs for how long its node has been demoted, or 0
+   */
+  record WriterEvidence(
+      PeerFailureDetector.State nodeState,
+      long silenceMs,
+      boolean isRival,
+      long stallMs,
+      long unchangedLogMs,
+      long demotedMs) {}
+
+  /**
+   * What a standby knows of itself.
+   *
+   * @param appendMs how long its own appends to the partition's log cluster take
+   */
+  record LocalEvidence(LocalHealth.State health, long metadataRoundTripMs, long appendMs) {}
+
+  private TakeoverPolicy() {}
+
+  static Verdict judgeWriter(
+      FailoverTimeouts timeouts, WriterEvidence writer, LocalEvidence local) {
+    Verdict verdict = weighEvidence(timeouts, writer, local);
+    return verdict.hasFailed() && local.metadataRoundTripMs() > timeouts.electionMs()
+        ? new Verdict(verdict.symptom(), false)
+        : verdict;
+  }
+
+  /**
+   * Returns whether a standby may act on a failure that it has known, with the metadata reachable,
+   * for {@code failedMs}. Competing with a live earlier standby would slow both.
+   */
+  static boolean isTakeoverDue(FailoverTimeouts timeouts, long earlierStandbyCount, long failedMs) {
+    return failedMs >= earlierStandbyCount * timeouts.maxWaitMs();
+  }
+
+  /** Returns whether the node at {@code index} in the placement may create the first epoch. */
+  static boolean isCreationDue(FailoverTimeouts timeouts, int index, long placedMs) {
+    return placedMs >= 2L * index * timeouts.maxWaitMs();
+  }
+
+  private static Verdict weighEvidence(
+      FailoverTimeouts timeouts, WriterEvidence writer, LocalEvidence local) {
+    long extraMs = local.health().extraTimeoutMs();
+    if (writer.demotedMs() >= timeouts.moveDeadlineMs() + extraMs
+        && !(local.health() instanceof LocalHealth.Isolated)) {
+      return new Verdict(Symptom.DEMOTED, true);
+    }
+    if (writer.nodeState() == PeerFailureDetector.State.SUSPECTED && !writer.isRival()) {
+      long timeoutMs =
+          Math.max(timeouts.silenceMs() + extraMs, OUTLIER_FACTOR * local.metadataRoundTripMs());
+      return new Verdict(
+          Symptom.SILENT,
+          writer.silenceMs() >= timeoutMs && !explainsSilence(timeouts, local.health(), writer));
+    }
+    if (!writer.nodeState().isResponsive()) {
+      return writer.silenceMs() < timeouts.slowMs()
+          ? Verdict.WORKING
+          : new Verdict(
+              Symptom.UNHEARD, writer.unchangedLogMs() >= timeouts.noAppendMs() + extraMs);
+    }
+    if (writer.stallMs() >= timeouts.slowMs()) {
+      long timeoutMs = Math.max(timeouts.stallMs() + extraMs, OUTLIER_FACTOR * local.appendMs());
+      return new Verdict(Symptom.STALLED, writer.stallMs() >= timeoutMs);
+    }
+    if (writer.demotedMs() > 0) {
+      return new Verdict(Symptom.DEMOTED, false);
+    }
+    return writer.nodeState() == PeerFailureDetector.State.SLOW
+        ? new Verdict(Symptom.SILENT, false)
+        : Verdict.WORKING;
+  }
+
+  private static boolean explainsSilence(
+      FailoverTimeouts timeouts, LocalHealth.State health, WriterEvidence writer) {
+    return switch (health) {
+      case LocalHealth.Isolated _ -> true;
+      case LocalHealth.Resuming(long elapsedMs) ->
+          writer.silenceMs() >= elapsedMs - timeouts.slowMs();
+      case LocalHealth.Healthy _, LocalHealth.Overloaded _ -> false;
+    };
+  }
+}

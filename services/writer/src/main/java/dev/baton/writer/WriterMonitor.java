@@ -1,0 +1,225 @@
+package dev.baton.writer;
+
+import dev.baton.logclient.protocol.HeartbeatReply;
+import dev.baton.logclient.protocol.Ownership;
+import dev.baton.writer.TakeoverPolicy.Symptom;
+import dev.baton.writer.TakeoverPolicy.Verdict;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Collects the evidence on one partition's writer, and asks the policies what this node should do.
+ * Times are those of {@link LocalHealth#readRunningMs}. Confined to the loop.
+ */
+final class WriterMonitor {
+  private final SupervisorContext host;
+  private final FailureEvidence evidence;
+  private final FailoverTimeouts timeouts;
+  private final int partition;
+  private final LogGrowthProbe logProbe;
+  private List<String> candidates = List.of();
+  private Ownership ownership = Ownership.UNKNOWN;
+  private Verdict verdict = Verdict.WORKING;
+  private long epochStartMs;
+  private long lastProgressMs;
+  private long stallMs;
+  private boolean isWriterStopping;
+  private boolean hasLostPartition;
+  private boolean isWriterRival;
+  private OptionalLong inSyncSinceMs = OptionalLong.empty();
+  private OptionalLong demotedSinceMs = OptionalLong.empty();
+  private OptionalLong failedSinceMs = OptionalLong.empty();
+
+  WriterMonitor(SupervisorContext host, FailureEvidence evidence, int partition) {
+    this.host = host;
+    this.evidence = evidence;
+    this.timeouts = evidence.timeouts();
+    this.partition = partition;
+    this.logProbe = new LogGrowthProbe(host.writers(), partition, timeouts.maxWaitMs());
+  }
+
+  /** Returns the nodes of the placement, by preference. */
+  List<String> candidates() {
+    return candidates;
+  }
+
+  /** Returns this node's index in the placement, or -1. */
+  int getOwnIndex() {
+    return candidates.indexOf(host.nodeName());
+  }
+
+  Verdict verdict() {
+    return verdict;
+  }
+
+  boolean isWriterDraining() {
+    return isWriterStopping || demotedSinceMs.isPresent();
+  }
+
+  void setCandidates(List<String> newCandidates) {
+    if (getOwnIndex() < 0) {
+      resetEvidence();
+      inSyncSinceMs = OptionalLong.empty();
+    } else if (inSyncSinceMs.isPresent() && !newCandidates.equals(candidates)) {
+      inSyncSinceMs = OptionalLong.of(readClockMs());
+    }
+    candidates = newCandidates;
+  }
+
+  /** A new epoch is progress, also if its writer is the same node. */
+  void setOwnership(Ownership newOwnership) {
+    if (!newOwnership.writer().equals(ownership.writer())) {
+      isWriterStopping = false;
+      inSyncSinceMs = OptionalLong.empty();
+      demotedSinceMs = OptionalLong.empty();
+    }
+    if (!newOwnership.equals(ownership)) {
+      ownership = newOwnership;
+      resetEvidence();
+    }
+  }
+
+  /** Takes a reply of the writer's node. {@code isInSync}: this node now has the whole state. */
+  void recordHeartbeat(HeartbeatReply reply, boolean isInSync) {
+    long nowMs = readClockMs();
+    if (reply.delta() != null) {
+      lastProgressMs = nowMs - reply.appendAgeMs();
+      isWriterRival = false;
+    }
+    stallMs = nowMs - lastProgressMs;
+    if (reply.isStopping() && !isWriterStopping) {
+      inSyncSinceMs = OptionalLong.empty();
+    }
+    isWriterStopping = reply.isStopping();
+    inSyncSinceMs = trackCondition(inSyncSinceMs, isInSync);
+  }
+
+  void recordWriterStop(boolean wasPlanned) {
+    hasLostPartition = !wasPlanned;
+    isWriterRival = !wasPlanned;
+  }
+
+  /** Judges the writer, and starts the probes that its symptom calls for. */
+  void updateVerdict() {
+    String writer = ownership.writer();
+    if (getOwnIndex() < 0 || ownership.equals(Ownership.UNKNOWN) || isOwner()) {
+      verdict = Verdict.WORKING;
+      return;
+    }
+    demotedSinceMs = trackCondition(demotedSinceMs, isDemoted(writer));
+    verdict =
+        TakeoverPolicy.judgeWriter(
+            timeouts,
+            new TakeoverPolicy.WriterEvidence(
+                evidence.peers().getState(writer),
+                Math.min(evidence.peers().measureSilenceMs(writer), readClockMs() - epochStartMs),
+                isWriterRival,
+                stallMs,
+                logProbe.getUnchangedMs(),
+                measureDurationMs(demotedSinceMs)),
+            new TakeoverPolicy.LocalEvidence(
+                evidence.health().state(),
+                evidence.metadata().measureRoundTripMs(),
+                stallMs >= timeouts.slowMs() ? measureOwnAppendMs() : 0));
+    failedSinceMs = trackCondition(failedSinceMs, verdict.hasFailed());
+    if (!evidence.peers().getState(writer).isResponsive()) {
+      inSyncSinceMs = OptionalLong.empty();
+    }
+    if (verdict.symptom() != Symptom.NONE) {
+      evidence.metadata().refreshRoundTrip();
+    }
+    if (verdict.symptom() == Symptom.UNHEARD) {
+      logProbe.maybeSampleEnd(evidence.health().state() instanceof LocalHealth.Isolated);
+    } else {
+      logProbe.discardSamples();
+    }
+  }
+
+  Optional<Acquisition> chooseAcquisition() {
+    if (isOwner()) {
+      return Optional.of(Acquisition.TAKE_OVER);
+    }
+    if (getOwnIndex() < 0) {
+      return Optional.empty();
+    }
+    if (ownership.equals(Ownership.UNKNOWN)) {
+      return Optional.of(Acquisition.CREATE)
+          .filter(_ ->
+              TakeoverPolicy.isCreationDue(timeouts, getOwnIndex(), readClockMs() - epochStartMs));
+    }
+    return verdict.hasFailed()
+        ? Optional.of(Acquisition.TAKE_OVER).filter(_ -> isTakeoverDue())
+        : Optional.of(Acquisition.RECEIVE).filter(_ -> isMoveDue());
+  }
+
+  /** Standbys in the writer's zone rank last, because they may share its fault. */
+  private boolean isTakeoverDue() {
+    String writerZone = host.getZone(ownership.writer());
+    long earlierStandbyCount =
+        candidates.stream()
+            .filter(node -> !node.equals(ownership.writer()))
+            .sorted(Comparator.comparing(node -> host.getZone(node).equals(writerZone)))
+            .takeWhile(node -> !node.equals(host.nodeName()))
+            .filter(node -> evidence.peers().getState(node).isResponsive() && !isDemoted(node))
+            .count();
+    return TakeoverPolicy.isTakeoverDue(
+        timeouts,
+        earlierStandbyCount,
+        Math.min(measureDurationMs(failedSinceMs), evidence.metadata().measureReachableMs()));
+  }
+
+  /** A node that lost the partition must first show that its appends are prompt again. */
+  private boolean isMoveDue() {
+    return inSyncSinceMs.isPresent()
+        && RebalancePolicy.isMoveDue(
+            new RebalancePolicy.Standby(
+                getOwnIndex(),
+                candidates.indexOf(ownership.writer()),
+                isWriterDraining(),
+                measureDurationMs(inSyncSinceMs),
+                hasLostPartition))
+        && (!hasLostPartition
+            || isWriterDraining()
+            || measureOwnAppendMs() < timeouts.stallMs() / 2);
+  }
+
+  private long measureOwnAppendMs() {
+    return host.writers()
+        .routes()
+        .getCachedRoute(partition)
+        .map(route -> evidence.measureAppendMs(route.value().currentSegment().logCluster()))
+        .orElse(0L);
+  }
+
+  private void resetEvidence() {
+    epochStartMs = readClockMs();
+    lastProgressMs = epochStartMs;
+    stallMs = 0;
+    verdict = Verdict.WORKING;
+    failedSinceMs = OptionalLong.empty();
+    logProbe.discardSamples();
+  }
+
+  private boolean isOwner() {
+    return ownership.writer().equals(host.nodeName());
+  }
+
+  private boolean isDemoted(String nodeName) {
+    return host.demotions().getEntry(nodeName).isPresent();
+  }
+
+  /** Returns since when a condition has held without interruption. */
+  private OptionalLong trackCondition(OptionalLong sinceMs, boolean holds) {
+    return holds ? OptionalLong.of(sinceMs.orElseGet(this::readClockMs)) : OptionalLong.empty();
+  }
+
+  private long measureDurationMs(OptionalLong sinceMs) {
+    return sinceMs.isEmpty() ? 0 : readClockMs() - sinceMs.getAsLong();
+  }
+
+  private long readClockMs() {
+    return evidence.health().readRunningMs();
+  }
+}
