@@ -16,6 +16,8 @@ import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Failure detection and recovery. Durations are in virtual time. */
 class TakeoverTest {
@@ -128,17 +130,18 @@ class TakeoverTest {
     });
   }
 
-  @Test
-  void starvedNodesWaitLongerButStillReplaceDeadWriter() {
+  @ParameterizedTest
+  @CsvSource({"230, 250", "448, 450"})
+  void starvedNodesWaitLongerButStillReplaceDeadWriter(long pauseMs, long periodMs) {
     Scenario.runScript(scenario -> {
-      for (long delayMs = 0; delayMs < 40_000; delayMs += 450) {
+      for (long delayMs = 0; delayMs < 40_000; delayMs += periodMs) {
         scenario.simulation.schedule(
             delayMs,
             () ->
                 scenario
                     .cluster
                     .ingestNames()
-                    .forEach(node -> scenario.getProcess(node).pause(448)));
+                    .forEach(node -> scenario.getProcess(node).pause(pauseMs)));
       }
       scenario.simulation.advanceTime(10_000);
       scenario.getProcess("ingest-0").pause(4_000);
