@@ -15,6 +15,7 @@ tests:
       - { series: 'baton_control_consumer_lag_events{consumer="user:a"}', values: 5+100x60 }
       - { series: baton_control_leader, values: 0x60 }
       - { series: baton_control_nodes_down, values: 1x60 }
+      - { series: baton_control_nodes_demoted, values: 1x60 }
       - { series: baton_control_switch_blocked, values: 1x60 }
       - { series: baton_control_log_cluster_evacuated_partitions, values: 4x60 }
       - { series: baton_control_consumer_blocked_partitions, values: 4x60 }
@@ -33,6 +34,7 @@ tests:
           - { labels: '{alertname="BatonConsumerStalled"}', value: 1 }
           - { labels: '{alertname="BatonNoControllerLeader"}', value: 1 }
           - { labels: '{alertname="BatonNodesDown"}', value: 1 }
+          - { labels: '{alertname="BatonNodesDemoted"}', value: 1 }
           - { labels: '{alertname="BatonPartitionsUnderReplicated"}', value: 1 }
           - { labels: '{alertname="BatonLogClusterDegraded"}', value: 1 }
           - { labels: '{alertname="BatonSwitchBlocked"}', value: 1 }

@@ -66,6 +66,14 @@ groups:
           summary: "{{ $value }} nodes do not respond."
           remedy: Run "baton node list", and restart or remove them.
 
+      - alert: BatonNodesDemoted
+        expr: min by (job) (baton_control_nodes_demoted) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes are much slower than their peers."
+          remedy: Run "baton status", and check the CPU and the network of those machines.
+
       - alert: BatonPartitionsUnderReplicated
         expr: min by (job) (baton_control_partitions_under_replicated) > 0
         for: 10m

@@ -96,6 +96,9 @@ public final class NodeProcess {
 
     Roles roles = new Roles(configuration, node, connection, shutdownOrder::push);
     roles.startRole(() -> registerNode(node));
+    if (health.getStatus().load() != null) {
+      shutdownOrder.push(DemotionWatch.start(node, http));
+    }
     // Requests in flight finish before the role hands its partitions over.
     shutdownOrder.push(http);
     http.markStarted();

@@ -5,6 +5,7 @@ import dev.baton.common.Versioned;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +38,11 @@ public final class TableCache<T> {
 
   /** Returns a copy of all values, ordered by key as text. */
   public List<T> listValues() {
-    return new TreeMap<>(entries).values().stream().map(Versioned::value).toList();
+    return copyEntries().values().stream().map(Versioned::value).toList();
+  }
+
+  public SortedMap<String, Versioned<T>> copyEntries() {
+    return new TreeMap<>(entries);
   }
 
   /**

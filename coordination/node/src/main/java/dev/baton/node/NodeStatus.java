@@ -44,7 +44,7 @@ public record NodeStatus(
         problems,
         partitions,
         features.isEnabled(Feature.NODE_CONDITIONS) ? conditions : List.of(),
-        features.isEnabled(Feature.DEMOTION) ? load : null);
+        features.isEnabled(Feature.MEASURED_PLACEMENT) ? load : null);
   }
 
   public boolean isReady() {

@@ -52,6 +52,7 @@ public final class SimulatedRpc {
             .callWithDuplicates(
                 process,
                 target.host(),
+                encoded.length,
                 timeoutMs,
                 () -> dispatchCall(target.host(), method.name(), encoded))
             .thenApply(method.replyCodec().decoder());

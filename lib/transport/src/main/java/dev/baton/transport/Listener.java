@@ -77,8 +77,13 @@ public final class Listener implements Service {
   /** Stops accepting, sends {@code event} to each connection, and waits for them to close. */
   public void drainConnections(Object event, long timeoutMs) {
     serverChannel.close().awaitUninterruptibly(CLOSE_TIMEOUT_MS);
-    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
+    broadcastEvent(event);
     connections.newCloseFuture().awaitUninterruptibly(timeoutMs);
+  }
+
+  /** Fires {@code event} in the pipeline of every connection. */
+  public void broadcastEvent(Object event) {
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
   }
 
   @Override

@@ -67,7 +67,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
   private long heldBytes;
   private volatile long latencyMs;
-  private volatile List<String> relayedNodes = List.of();
+
   private volatile boolean isClosed;
 
   /** Blocks until the routes, placements and nodes have loaded. */
@@ -109,7 +109,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   public void reportTo(NodeHealth health) {
     health.addLatencySource(() -> latencyMs);
     health.addConditionSource(() -> {
-      List<String> names = relayedNodes;
+      List<String> names = transport.listRelayedNodes();
       return names.isEmpty()
           ? List.of()
           : List.of(
@@ -186,7 +186,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
             transport.pingZones(),
             Medians.findLower(
                 forwarders.values().stream().mapToLong(PartitionForwarder::measureOldestWaitMs)));
-    relayedNodes = transport.listRelayedNodes();
+
     loop.schedule(SAMPLE_INTERVAL_MS, this::sampleLatency);
   }
 

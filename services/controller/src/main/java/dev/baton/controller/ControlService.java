@@ -92,7 +92,12 @@ public final class ControlService {
             isLeader)
         .start();
     PlacementManager placement =
-        new PlacementManager(metadata, snapshots, loop::monotonicMs, settings.initialNodes());
+        new PlacementManager(
+            metadata,
+            access.watchFeatures(),
+            snapshots,
+            loop::monotonicMs,
+            settings.initialNodes());
     SegmentRemover remover = new SegmentRemover(metadata, stores);
     Trimmer trimmer =
         new Trimmer(

@@ -117,6 +117,7 @@ public final class FakeCluster {
             new NodeStatus(NodeStatus.Phase.RUNNING, List.of(), List.of()),
             0,
             60_000,
+            0,
             0));
   }
 
@@ -124,7 +125,7 @@ public final class FakeCluster {
     nodes.compute(
         name,
         (_, node) ->
-            new NodeObservation(node.info(), node.status(), silenceMs, node.uptimeMs(), 0));
+            new NodeObservation(node.info(), node.status(), silenceMs, node.uptimeMs(), 0, 0));
   }
 
   public void setStatus(String name, NodeStatus.Phase phase, List<PartitionStatus> partitions) {
@@ -136,6 +137,7 @@ public final class FakeCluster {
                 new NodeStatus(phase, List.of(), partitions),
                 node.silenceMs(),
                 node.uptimeMs(),
+                0,
                 0));
   }
 
@@ -226,7 +228,8 @@ public final class FakeCluster {
         health,
         MetadataReads.readRoutes(metadata).join(),
         placements,
-        MetadataReads.readValues(metadata, Tables.CONSUMERS).join());
+        MetadataReads.readValues(metadata, Tables.CONSUMERS).join(),
+        metadata.readTable(Tables.DEMOTIONS).join());
   }
 
   private Segment createSegment(int partition, int epoch, String logCluster, boolean isPending) {

@@ -15,8 +15,7 @@ record FailoverTimeouts(
   /** The promised limit of a stall. */
   static final long STALL_BOUND_MS = 5_000;
 
-  static final FailoverTimeouts DEFAULT =
-      new FailoverTimeouts(100, 800, 1_000, 1_400, 2_000, 1_500);
+  static final FailoverTimeouts DEFAULT = new FailoverTimeouts(100, 800, 700, 1_400, 2_000, 1_500);
 
   FailoverTimeouts {
     long detectionMs = 3 * tickMs + Math.max(silenceMs + noAppendMs, silenceMs + stallMs);
@@ -39,7 +38,12 @@ record FailoverTimeouts(
 
   /** How long a demoted writer has for its planned moves. */
   long moveDeadlineMs() {
-    return stallMs;
+    return 10 * tickMs;
+  }
+
+  /** A node that lost a partition regains it only if its appends are faster than this. */
+  long promptAppendMs() {
+    return (slowMs() + stallMs) / 2;
   }
 
   /**

@@ -176,7 +176,8 @@ final class PartitionAgent {
     }
   }
 
-  void applyHeartbeat(String nodeName, HeartbeatRequest request, HeartbeatReply reply) {
+  void applyHeartbeat(
+      String nodeName, HeartbeatRequest request, HeartbeatReply reply, long sentMs) {
     host.directory().offerOwnership(partition, reply.ownership());
     followOwnership();
     if (!nodeName.equals(getOwnership().writer())) {
@@ -188,7 +189,7 @@ final class PartitionAgent {
       state.applyDelta(delta);
       isInSync = delta.isComplete();
     }
-    monitor.recordHeartbeat(reply, isInSync);
+    monitor.recordHeartbeat(reply, host.loop().monotonicMs() - sentMs, isInSync);
   }
 
   /**

@@ -72,8 +72,8 @@ public final class PartitionSupervisor {
             host.loop(),
             host.transport(),
             WriterMethods.HEARTBEAT,
-            (nodeName, request, reply, _) ->
-                agents.get(request.partition()).applyHeartbeat(nodeName, request, reply));
+            (nodeName, request, reply, sentMs) ->
+                agents.get(request.partition()).applyHeartbeat(nodeName, request, reply, sentMs));
     this.budget = new WindowBudget(host.writers().limits().maxIdCountPerNode());
     heartbeats.setRoundTripListener(evidence.peers()::recordReply);
     node.health().addLatencySource(() -> medianAppendAgeMs);

@@ -1,8 +1,6 @@
 package dev.baton.writer;
 
 import dev.baton.common.Feature;
-import dev.baton.common.Futures;
-import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.state.StateDelta;
 import dev.baton.log.write.PartitionWriter;

@@ -82,10 +82,12 @@ final class WriterMonitor {
   }
 
   /** Takes a reply of the writer's node. {@code isInSync}: this node now has the whole state. */
-  void recordHeartbeat(HeartbeatReply reply, boolean isInSync) {
+  void recordHeartbeat(HeartbeatReply reply, long roundTripMs, boolean isInSync) {
     long nowMs = readClockMs();
     if (reply.delta() != null) {
-      lastProgressMs = nowMs - reply.appendAgeMs();
+      // A batch waits for both. A slow link alone is a matter for the relays.
+      boolean isAppendLate = reply.appendAgeMs() >= timeouts.slowMs();
+      lastProgressMs = nowMs - reply.appendAgeMs() - (isAppendLate ? roundTripMs : 0);
       isWriterRival = false;
     }
     stallMs = nowMs - lastProgressMs;
@@ -182,7 +184,7 @@ final class WriterMonitor {
                 hasLostPartition))
         && (!hasLostPartition
             || isWriterDraining()
-            || measureOwnAppendMs() < timeouts.stallMs() / 2);
+            || measureOwnAppendMs() < timeouts.promptAppendMs());
   }
 
   private long measureOwnAppendMs() {

@@ -4,6 +4,8 @@ package dev.baton.transport.http;
 enum ConnectionEvent {
   /** The period of {@link HttpTimeouts} has passed. */
   TICK,
+  /** The client should reconnect, and no request may fail for that. */
+  RECONNECT,
   /** Answer the requests in progress, and then close. */
   DRAIN
 }

@@ -37,6 +37,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange exchange;
   private boolean isKeepAlive;
   private boolean isDraining;
+  private boolean isNextResponseLast;
   private boolean isClosing;
   private boolean isProcessing;
   private int idleTickCount;
@@ -79,6 +80,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
               },
               DRAIN_DELAY_MS,
               TimeUnit.MILLISECONDS);
+    } else if (ConnectionEvent.RECONNECT.equals(event)) {
+      isNextResponseLast = true;
     } else if (ConnectionEvent.TICK.equals(event)) {
       boolean isTimedOut =
           exchange == null
@@ -166,7 +169,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             HttpResponseStatus.valueOf(response.status()),
             Unpooled.wrappedBuffer(response.body()));
     response.headers().forEach(message.headers()::set);
-    isKeepAlive &= !isDraining;
+    isKeepAlive &= !isDraining && !isNextResponseLast;
     HttpUtil.setContentLength(message, response.body().length);
     HttpUtil.setKeepAlive(message, isKeepAlive);
     ChannelFuture write =

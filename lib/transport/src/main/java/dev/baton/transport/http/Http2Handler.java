@@ -80,6 +80,19 @@ final class Http2Handler extends Http2ConnectionHandler {
     if (!(event instanceof ConnectionEvent type)) {
       return;
     }
+    if (type == ConnectionEvent.RECONNECT) {
+      if (!connection().goAwaySent()) {
+        // The highest stream ID also admits the requests that are on their way.
+        goAway(
+            context,
+            Integer.MAX_VALUE,
+            Http2Error.NO_ERROR.code(),
+            Unpooled.EMPTY_BUFFER,
+            context.newPromise());
+        flush(context);
+      }
+      return;
+    }
     if (type == ConnectionEvent.DRAIN || ++idleTickCount > server.timeouts().maxIdleTicks()) {
       // This sends GOAWAY and waits for the open streams.
       context.channel().close();

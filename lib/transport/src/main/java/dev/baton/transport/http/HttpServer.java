@@ -52,6 +52,11 @@ public final class HttpServer implements HttpRouter, Service {
     routes.markComplete();
   }
 
+  /** Ends each present connection by {@code Connection: close} on its next response, or GOAWAY. */
+  public void requestReconnection() {
+    listener.broadcastEvent(ConnectionEvent.RECONNECT);
+  }
+
   @Override
   public void addRoute(
       String method, String pathPattern, Function<HttpRequest, HttpResponse> handler) {

@@ -61,6 +61,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ConnectionEvent type
+        && type != ConnectionEvent.RECONNECT
         && (type == ConnectionEvent.DRAIN || ++idleTickCount > server.timeouts().maxIdleTicks())) {
       context.close();
     }

@@ -78,6 +78,19 @@ class Http1Test {
   }
 
   @Test
+  void reconnectionRequestMakesTheNextResponseTheLast() throws IOException {
+
+    server.addRoute(
+        "GET",
+        "/",
+        _ -> {
+          server.requestReconnection();
+          return createText("served");
+        });
+    assertThat(exchangeText("GET / HTTP/1.1", "")).contains("connection: close").endsWith("served");
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws IOException {
     server.addRoute(
         "GET",

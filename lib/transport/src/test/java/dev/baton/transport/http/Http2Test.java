@@ -48,6 +48,31 @@ class Http2Test {
     }
   }
 
+  @Test
+  void reconnectionRequestAdmitsAStreamThatWasOnItsWay() throws IOException {
+    Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
+    try (NetworkThreads threads = new NetworkThreads(1);
+        HttpServer server = new HttpServer(endpoint, null, threads, HttpTimeouts.DEFAULT, 1 << 20);
+        Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      server.addRoute("POST", "/", _ -> HttpResponse.ofJson(200, true));
+      socket.setSoTimeout(30_000);
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(UTF_8));
+      writeFrame(output, SETTINGS, 0, 0, "");
+      writeFrame(output, HEADERS, END_HEADERS | END_STREAM, 1, POST_ROOT_HEADERS);
+      assertThat(readFirstBody(input)).isEqualTo("true");
+
+      server.requestReconnection();
+
+      int lengthAndType = input.readInt();
+      assertThat(lengthAndType & 0xff).isEqualTo(GOAWAY);
+      input.skipNBytes(1 + Integer.BYTES + (lengthAndType >>> 8));
+      writeFrame(output, HEADERS, END_HEADERS | END_STREAM, 3, POST_ROOT_HEADERS);
+      assertThat(readFirstBody(input)).isEqualTo("true");
+    }
+  }
+
   private static void writeFrame(
       DataOutputStream output, int type, int flags, int streamId, String payloadHex)
       throws IOException {

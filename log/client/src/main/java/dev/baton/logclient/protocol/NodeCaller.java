@@ -6,6 +6,8 @@ import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -16,10 +18,20 @@ final class NodeCaller {
   private final RpcClient rpc;
   private final TableCache<NodeInfo> nodes;
   private final Semaphore relayedBytes = new Semaphore(MAX_RELAYED_BYTES);
+  private volatile Map<String, String> relaysByTarget = Map.of();
 
   NodeCaller(RpcClient rpc, TableCache<NodeInfo> nodes) {
     this.rpc = rpc;
     this.nodes = nodes;
+  }
+
+  /** Sets the relays that this process uses for its own calls. */
+  void setRelays(Map<String, String> relays) {
+    relaysByTarget = relays;
+  }
+
+  List<String> listRelayedNodes() {
+    return List.copyOf(relaysByTarget.keySet());
   }
 
   boolean isRegistered(String nodeName) {
@@ -44,7 +56,7 @@ final class NodeCaller {
     return callDirectly(
             relay,
             carriesBatches ? WriterMethods.RELAY_BATCHES : WriterMethods.RELAY,
-            new RelayRequest(target, method.name(), timeoutMs, payload),
+            new RelayRequest(target, method.name(), timeoutMs, false, payload),
             timeoutMs)
         .thenApply(method.replyCodec().decoder());
   }
@@ -53,11 +65,7 @@ final class NodeCaller {
   CompletableFuture<byte[]> relayCall(RelayRequest request) {
     return request.isPing()
         ? CompletableFuture.completedFuture(request.payload())
-        : callDirectly(
-            request.target(),
-            new RpcMethod<>(request.methodName(), Codec.BYTES, Codec.BYTES),
-            request.payload(),
-            request.timeoutMs());
+        : forwardRequest(WriterMethods.RELAY, request);
   }
 
   /** Serves {@link WriterMethods#RELAY_BATCHES}. */
@@ -68,6 +76,28 @@ final class NodeCaller {
           new UnavailableException(
               "the relay's queue has reached its limit of " + MAX_RELAYED_BYTES + " bytes"));
     }
-    return relayCall(request).whenComplete((_, _) -> relayedBytes.release(byteCount));
+    return forwardRequest(WriterMethods.RELAY_BATCHES, request)
+        .whenComplete((_, _) -> relayedBytes.release(byteCount));
+  }
+
+  private CompletableFuture<byte[]> forwardRequest(
+      RpcMethod<RelayRequest, byte[]> relayMethod, RelayRequest request) {
+    String relay = request.isLastRelay() ? null : relaysByTarget.get(request.target());
+    return relay == null
+        ? callDirectly(
+            request.target(),
+            new RpcMethod<>(request.methodName(), Codec.BYTES, Codec.BYTES),
+            request.payload(),
+            request.timeoutMs())
+        : callDirectly(
+            relay,
+            relayMethod,
+            new RelayRequest(
+                request.target(),
+                request.methodName(),
+                request.timeoutMs(),
+                true,
+                request.payload()),
+            request.timeoutMs());
   }
 }

@@ -6,6 +6,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ final class PeerLink {
 
   /** How long the direct path must answer promptly before it replaces a working relay. */
   private static final long RETURN_DELAY_MS = 3_000;
+
+  /** A change resends every batch in flight, which a saturated target cannot afford often. */
+  private static final long MIN_CHANGE_INTERVAL_MS = 1_500;
 
   private static final String DIRECT = "";
 
@@ -55,6 +59,7 @@ final class PeerLink {
   /** The relay's name, or {@link #DIRECT}. */
   private String path = DIRECT;
 
+  private long nextChangeMs = Long.MIN_VALUE;
   private long nextDirectPingMs = Long.MIN_VALUE;
   private long directSuccessStartMs;
   private boolean hasDirectPingSucceeded;
@@ -72,8 +77,11 @@ final class PeerLink {
     this.timer = new DeadlineTimer(loop, this::checkCalls);
   }
 
-  boolean isRelayed() {
-    return !path.equals(DIRECT) && loop.monotonicMs() < nextDirectPingMs + RETURN_DELAY_MS;
+  /** Returns the relay of the recent calls, if they had one. */
+  Optional<String> findRelay() {
+    return !path.equals(DIRECT) && loop.monotonicMs() < nextDirectPingMs + RETURN_DELAY_MS
+        ? Optional.of(path)
+        : Optional.empty();
   }
 
   /** Fails as unavailable, with an unknown outcome, if the path changes before the reply. */
@@ -115,7 +123,8 @@ final class PeerLink {
         state = new Pinging(nowMs);
         pingPath(path, () -> state = new Working());
       }
-      case Pinging(long startMs) when nowMs - startMs >= MAX_ROUND_TRIP_MS ->
+      case Pinging(long startMs)
+          when nowMs - startMs >= MAX_ROUND_TRIP_MS && nowMs >= nextChangeMs ->
           searchPath(startMs, nowMs);
       case Searching(long startMs, long nextRoundMs) when nowMs >= nextRoundMs ->
           searchPath(startMs, nowMs);
@@ -174,6 +183,7 @@ final class PeerLink {
     }
     LOG.info("Calling {} {}", target, relay.equals(DIRECT) ? "directly again" : "through " + relay);
     path = relay;
+    nextChangeMs = loop.monotonicMs() + MIN_CHANGE_INTERVAL_MS;
     hasDirectPingSucceeded = false;
     List<Call> abandoned = List.copyOf(calls);
     calls.clear();

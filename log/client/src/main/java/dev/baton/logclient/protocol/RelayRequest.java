@@ -6,21 +6,26 @@ import java.nio.ByteBuffer;
 
 /**
  * Asks an ingest node to call {@code methodName} on {@code target}, and to return the reply as it
- * is. The relay calls the target directly, so a request makes at most two hops.
+ * is.
+ *
+ * @param isLastRelay otherwise the node may use the relay through which it reaches the target
+ *     itself
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record RelayRequest(String target, String methodName, long timeoutMs, byte[] payload)
+record RelayRequest(
+    String target, String methodName, long timeoutMs, boolean isLastRelay, byte[] payload)
     implements BinaryValue {
   /** The relay itself answers this. */
-  static final RelayRequest PING = new RelayRequest("", "", 0, new byte[0]);
+  static final RelayRequest PING = new RelayRequest("", "", 0, true, new byte[0]);
 
   static RelayRequest readFrom(ByteBuffer buffer) {
     String target = BinaryFields.readString(buffer);
     String methodName = BinaryFields.readString(buffer);
     long timeoutMs = buffer.getLong();
+    boolean isLastRelay = BinaryFields.readBoolean(buffer);
     byte[] payload = new byte[buffer.remaining()];
     buffer.get(payload);
-    return new RelayRequest(target, methodName, timeoutMs, payload);
+    return new RelayRequest(target, methodName, timeoutMs, isLastRelay, payload);
   }
 
   boolean isPing() {
@@ -32,6 +37,7 @@ record RelayRequest(String target, String methodName, long timeoutMs, byte[] pay
     return BinaryFields.measureString(target)
         + BinaryFields.measureString(methodName)
         + Long.BYTES
+        + 1
         + payload.length;
   }
 
@@ -39,6 +45,7 @@ record RelayRequest(String target, String methodName, long timeoutMs, byte[] pay
   public void writeTo(ByteBuffer buffer) {
     BinaryFields.writeString(buffer, target);
     BinaryFields.writeString(buffer, methodName);
-    buffer.putLong(timeoutMs).put(payload);
+    BinaryFields.writeBoolean(buffer.putLong(timeoutMs), isLastRelay);
+    buffer.put(payload);
   }
 }

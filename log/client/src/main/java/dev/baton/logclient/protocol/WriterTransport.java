@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -74,16 +75,16 @@ public final class WriterTransport {
     if (features.isEnabled(Feature.RELAYS)) {
       relays.pingRelays();
     }
+    Map<String, String> relaysInUse = new TreeMap<>();
+    links.forEach(
+        (target, link) -> link.findRelay().ifPresent(relay -> relaysInUse.put(target, relay)));
+    caller.setRelays(relaysInUse);
     return roundTripMs;
   }
 
-  /** Returns the nodes that this process has just called through a relay, in order. */
+  /** Returns the nodes that this process has just called through a relay. Thread-safe. */
   public List<String> listRelayedNodes() {
-    return links.entrySet().stream()
-        .filter(link -> link.getValue().isRelayed())
-        .map(Map.Entry::getKey)
-        .sorted()
-        .toList();
+    return caller.listRelayedNodes();
   }
 
   /** Thread-safe. */

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 public final class SimulatedLogCluster {
   private static final long TIMEOUT_MS = 2_000;
   private static final long SLOW_APPEND_MS = 6_000;
+  private static final int COPY_COUNT = 3;
 
   /** A fault of the cluster's servers. */
   public enum Fault {
@@ -161,6 +162,7 @@ public final class SimulatedLogCluster {
     public CompletableFuture<Availability> probeServers(long timeoutMs) {
       return call(
           CallKind.PROBE,
+          0,
           timeoutMs,
           () ->
               CompletableFuture.completedFuture(
@@ -176,12 +178,13 @@ public final class SimulatedLogCluster {
     public void close() {}
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> operation) {
-      return call(CallKind.OTHER, TIMEOUT_MS, operation);
+      return call(CallKind.OTHER, 0, TIMEOUT_MS, operation);
     }
 
     <T> CompletableFuture<T> call(
-        CallKind kind, long timeoutMs, Supplier<CompletableFuture<T>> operation) {
-      return network.call(process, name, timeoutMs, () -> runOperation(kind, operation));
+        CallKind kind, int requestBytes, long timeoutMs, Supplier<CompletableFuture<T>> operation) {
+      return network.call(
+          process, name, requestBytes, timeoutMs, () -> runOperation(kind, operation));
     }
   }
 
@@ -207,6 +210,7 @@ public final class SimulatedLogCluster {
       CompletableFuture<Long> reply =
           client.call(
               CallKind.APPEND,
+              COPY_COUNT * record.length,
               TIMEOUT_MS,
               () -> {
                 if (index != receivedCount) {

@@ -3,8 +3,10 @@ package dev.baton.log.simulation;
 import dev.baton.common.Cancellable;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +21,14 @@ import java.util.function.Supplier;
 public final class SimulatedNetwork {
   private static final int MAX_STALL_MS = 3_000;
 
+  private static final int HEADER_BYTES = 100;
+
   private record Link(String source, String target) {}
 
   private final Simulation simulation;
   private final Map<Link, Long> lastArrivalsMs = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final List<Impairment> impairments = new ArrayList<>();
   private double faultRate;
   private Consumer<String> sendListener = _ -> {};
 
@@ -60,17 +65,30 @@ public final class SimulatedNetwork {
     lastArrivalsMs.merge(new Link(source, target), simulation.nowMs() + durationMs, Math::max);
   }
 
+  public void addImpairment(Impairment impairment) {
+    impairments.add(impairment);
+  }
+
   public void healLinks() {
     cutLinks.clear();
   }
 
   /** Runs {@code delivery} after a delay, unless the message is lost. */
   public void sendMessage(String source, String target, Runnable delivery) {
+    sendMessage(source, target, 0, delivery);
+  }
+
+  private void sendMessage(String source, String target, int payloadBytes, Runnable delivery) {
     Link link = new Link(source, target);
     if (!cutLinks.contains(link) && !simulation.drawBoolean(faultRate)) {
       long delayMs =
           1 + simulation.random().nextLong(simulation.drawBoolean(faultRate) ? MAX_STALL_MS : 3);
-      long arrivalMs = lastArrivalsMs.merge(link, simulation.nowMs() + delayMs, Math::max);
+      long departureMs = simulation.nowMs();
+      for (Impairment impairment : impairments) {
+        departureMs =
+            impairment.delayMessage(source, target, HEADER_BYTES + payloadBytes, departureMs);
+      }
+      long arrivalMs = lastArrivalsMs.merge(link, departureMs + delayMs, Math::max);
       simulation.schedule(arrivalMs - simulation.nowMs(), delivery);
     }
     sendListener.accept(source);
@@ -83,6 +101,16 @@ public final class SimulatedNetwork {
   public <T> CompletableFuture<T> call(
       SimulatedProcess caller,
       String target,
+      long timeoutMs,
+      Supplier<CompletableFuture<T>> handler) {
+    return call(caller, target, 0, timeoutMs, handler);
+  }
+
+  /** Like {@link #call}, for a request whose size counts against a limited bandwidth. */
+  public <T> CompletableFuture<T> call(
+      SimulatedProcess caller,
+      String target,
+      int requestBytes,
       long timeoutMs,
       Supplier<CompletableFuture<T>> handler) {
     CompletableFuture<T> result = new CompletableFuture<>();
@@ -100,6 +128,7 @@ public final class SimulatedNetwork {
             sendMessage(
                 target,
                 caller.name(),
+                value instanceof byte[] bytes ? bytes.length : 0,
                 () ->
                     caller.execute(() -> {
                       timeout.cancel();
@@ -109,7 +138,7 @@ public final class SimulatedNetwork {
                         result.completeExceptionally(Futures.unwrapCause(failure));
                       }
                     }));
-    sendMessage(caller.name(), target, () -> handler.get().whenComplete(sendReply));
+    sendMessage(caller.name(), target, requestBytes, () -> handler.get().whenComplete(sendReply));
     return result;
   }
 
@@ -119,9 +148,19 @@ public final class SimulatedNetwork {
       String target,
       long timeoutMs,
       Supplier<CompletableFuture<T>> handler) {
+    return callWithDuplicates(caller, target, 0, timeoutMs, handler);
+  }
+
+  public <T> CompletableFuture<T> callWithDuplicates(
+      SimulatedProcess caller,
+      String target,
+      int requestBytes,
+      long timeoutMs,
+      Supplier<CompletableFuture<T>> handler) {
     return call(
         caller,
         target,
+        requestBytes,
         timeoutMs,
         () -> {
           if (simulation.drawBoolean(faultRate)) {

@@ -46,6 +46,13 @@ public final class SimulatedProcess implements EventLoop {
         });
   }
 
+  /** Lets the process run for only {@code runMs} of each period, as a CPU quota does. */
+  public void throttleCpu(long runMs, long periodMs, long durationMs) {
+    for (long delayMs = 0; delayMs < durationMs; delayMs += periodMs) {
+      simulation.schedule(delayMs, () -> pause(periodMs - runMs));
+    }
+  }
+
   public void shiftWallClock(long deltaMs) {
     wallClockOffsetMs += deltaMs;
   }

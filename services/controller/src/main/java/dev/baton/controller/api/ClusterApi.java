@@ -52,8 +52,7 @@ public final class ClusterApi {
     router.addRoute("GET", "/consumers", _ -> listConsumers());
     router.addRoute(
         "DELETE", "/consumers/{name}", request -> removeConsumer(request.pathParameter("name")));
-    router.addRoute(
-        "GET", "/nodes", _ -> snapshots.get().nodes().values().stream().map(NodeView::of).toList());
+    router.addRoute("GET", "/nodes", _ -> NodeView.listNodes(snapshots.get()));
     router.addRoute(
         "DELETE", "/nodes/{name}", request -> removeNode(request.pathParameter("name")));
   }

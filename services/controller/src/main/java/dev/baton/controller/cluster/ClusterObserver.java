@@ -6,6 +6,7 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
@@ -23,6 +24,7 @@ public final class ClusterObserver {
   private final TableCache<Route> routes;
   private final TableCache<Placement> placements;
   private final TableCache<ConsumerProgress> consumers;
+  private final TableCache<Demotion> demotions;
 
   /** Blocks until the caches have loaded. */
   public ClusterObserver(
@@ -35,6 +37,7 @@ public final class ClusterObserver {
     this.routes = cluster.awaitTable(Tables.ROUTES);
     this.placements = cluster.awaitTable(Tables.PLACEMENTS);
     this.consumers = cluster.awaitTable(Tables.CONSUMERS);
+    this.demotions = cluster.awaitTable(Tables.DEMOTIONS);
   }
 
   public List<NodeObservation> listNodes() {
@@ -47,12 +50,6 @@ public final class ClusterObserver {
 
   public ClusterSnapshot takeSnapshot() {
     ClusterSettings settings = settingsCache.getValue(Tables.SINGLETON_KEY).orElseThrow();
-    SortedMap<String, Versioned<LogCluster>> logClustersByName = new TreeMap<>();
-    for (LogCluster logCluster : logClusters.listValues()) {
-      logClusters
-          .getEntry(logCluster.name())
-          .ifPresent(entry -> logClustersByName.put(logCluster.name(), entry));
-    }
     SortedMap<Integer, Route> routesByPartition = new TreeMap<>();
     SortedMap<Integer, Versioned<Placement>> placementsByPartition = new TreeMap<>();
     for (int partition = 0; partition < settings.totalPartitionCount(); partition++) {
@@ -65,10 +62,11 @@ public final class ClusterObserver {
     return ClusterSnapshot.of(
         settings,
         listNodes(),
-        logClustersByName,
+        logClusters.copyEntries(),
         logClusterMonitor.getResults(),
         routesByPartition,
         placementsByPartition,
-        consumers.listValues());
+        consumers.listValues(),
+        demotions.copyEntries());
   }
 }

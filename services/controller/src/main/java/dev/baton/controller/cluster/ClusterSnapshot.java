@@ -5,6 +5,7 @@ import dev.baton.log.route.Route;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
@@ -32,6 +33,7 @@ public record ClusterSnapshot(
     SortedMap<Integer, Route> routes,
     SortedMap<Integer, Versioned<Placement>> placements,
     List<ConsumerProgress> consumers,
+    Map<String, Versioned<Demotion>> demotions,
     Map<Integer, PartitionStatus.Writing> writers,
     Map<Integer, List<PartitionStatus.Reading>> readers) {
   /** The staleness up to which a reader counts as caught up. */
@@ -47,7 +49,8 @@ public record ClusterSnapshot(
       Map<String, List<HealthCheck>> logClusterHealth,
       SortedMap<Integer, Route> routes,
       SortedMap<Integer, Versioned<Placement>> placements,
-      List<ConsumerProgress> consumers) {
+      List<ConsumerProgress> consumers,
+      Map<String, Versioned<Demotion>> demotions) {
     SortedMap<String, NodeObservation> nodesByName = new TreeMap<>();
     Map<Integer, PartitionStatus.Writing> writers = new TreeMap<>();
     Map<Integer, List<PartitionStatus.Reading>> readers = new TreeMap<>();
@@ -74,6 +77,7 @@ public record ClusterSnapshot(
         routes,
         placements,
         consumers,
+        demotions,
         writers,
         readers);
   }

@@ -54,7 +54,7 @@ public final class NodeMonitor {
     replyTimesMs.keySet().retainAll(observations.keySet());
     for (NodeInfo node : nodes.listValues()) {
       NodeObservation previous =
-          observations.getOrDefault(node.name(), new NodeObservation(node, null, 0, 0, 0));
+          observations.getOrDefault(node.name(), new NodeObservation(node, null, 0, 0, 0, 0));
       observations.put(
           node.name(),
           new NodeObservation(
@@ -62,7 +62,8 @@ public final class NodeMonitor {
               previous.status(),
               previous.silenceMs() + intervalMs,
               previous.isRunning() ? previous.uptimeMs() + intervalMs : 0,
-              previous.eventsPerSecond()));
+              previous.eventsPerSecond(),
+              previous.reportCount()));
       loop.onCompletion(
           rpc.call(node.rpcEndpoint(), NodeStatus.METHOD, selfName, POLL_TIMEOUT_MS),
           status -> recordReply(node, status),
@@ -84,7 +85,9 @@ public final class NodeMonitor {
             * 1000.0
             / Math.max(1, elapsedMs);
     observations.put(
-        node.name(), new NodeObservation(node, status, 0, previous.uptimeMs(), eventsPerSecond));
+        node.name(),
+        new NodeObservation(
+            node, status, 0, previous.uptimeMs(), eventsPerSecond, previous.reportCount() + 1));
   }
 
   private long countNewEvents(List<PartitionStatus> previous, List<PartitionStatus> current) {

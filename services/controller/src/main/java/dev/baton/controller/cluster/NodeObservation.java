@@ -1,9 +1,11 @@
 package dev.baton.controller.cluster;
 
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.node.NodeLoad;
 import dev.baton.node.NodeStatus;
 import dev.baton.node.PartitionStatus;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param silenceMs the polling time since that reply, which excludes pauses of the observer
  * @param uptimeMs the polling time for which it has been running without interruption
  * @param eventsPerSecond the rate of its writers between its last two replies
+ * @param reportCount the number of its replies
  */
 public record NodeObservation(
     NodeInfo info,
     @Nullable NodeStatus status,
     long silenceMs,
     long uptimeMs,
-    double eventsPerSecond) {
+    double eventsPerSecond,
+    long reportCount) {
   private static final long LIVENESS_TIMEOUT_MS = 2_000;
 
   public String name() {
@@ -42,5 +46,10 @@ public record NodeObservation(
   /** Returns the reported partitions, or none if the node is down. */
   public List<PartitionStatus> listPartitions() {
     return status == null || isDown() ? List.of() : status.partitions();
+  }
+
+  /** Returns the load in the last reply, however old. */
+  public Optional<NodeLoad> findLoad() {
+    return Optional.ofNullable(status).map(NodeStatus::load);
   }
 }

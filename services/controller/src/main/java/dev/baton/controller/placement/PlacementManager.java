@@ -1,5 +1,7 @@
 package dev.baton.controller.placement;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.ClusterSnapshot;
@@ -7,10 +9,7 @@ import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.log.route.Route;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
-import dev.baton.metadata.Table;
-import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.NodeInfo;
-import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
@@ -22,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -54,7 +52,16 @@ public final class PlacementManager {
   /** Longer than a restart, after which a replica resumes from its own disk. */
   private static final long REPLICA_TIMEOUT_MS = 30_000;
 
+  private static final long MINUTE_MS = 60_000;
+
   private final MetadataStore metadata;
+  private final FeatureGate features;
+  private final DemotionManager demotions;
+  private final WeightSampler recentLoad;
+
+  /** Moving a replica copies its data, so it follows only lasting load. */
+  private final WeightSampler lastingLoad;
+
   private final Supplier<ClusterSnapshot> snapshots;
   private final LongSupplier monotonicMs;
   private final Set<String> awaitedNodes;
@@ -63,10 +70,15 @@ public final class PlacementManager {
 
   public PlacementManager(
       MetadataStore metadata,
+      FeatureGate features,
       Supplier<ClusterSnapshot> snapshots,
       LongSupplier monotonicMs,
       List<String> initialNodes) {
     this.metadata = metadata;
+    this.features = features;
+    this.demotions = new DemotionManager(metadata);
+    this.recentLoad = new WeightSampler(metadata, "minute", MINUTE_MS);
+    this.lastingLoad = new WeightSampler(metadata, "hour", 60 * MINUTE_MS);
     this.snapshots = snapshots;
     this.monotonicMs = monotonicMs;
     this.awaitedNodes = new HashSet<>(initialNodes);
@@ -76,6 +88,13 @@ public final class PlacementManager {
   /** Plans one step and commits the placements that changed. */
   public void updatePlacements() {
     ClusterSnapshot snapshot = snapshots.get();
+    Set<String> demotedNames = Set.of();
+    if (features.isEnabled(Feature.MEASURED_PLACEMENT)) {
+      long nowMs = monotonicMs.getAsLong();
+      demotedNames = demotions.updateDemotions(snapshot, nowMs).keySet();
+      recentLoad.sampleSequences(snapshot, nowMs);
+      lastingLoad.sampleSequences(snapshot, nowMs);
+    }
     boolean hasUnknownNode =
         snapshot.nodes().values().stream()
             .anyMatch(node -> node.status() == null && !node.isDown());
@@ -88,11 +107,12 @@ public final class PlacementManager {
             .toList();
     List<List<String>> writers =
         planWriters(
-            current.stream().map(Placement::writers).toList(), snapshot.listNodes(Role.INGEST));
+            current.stream().map(Placement::writers).toList(),
+            excludeNodes(snapshot.listNodes(Role.INGEST), demotedNames));
     List<List<String>> jobNodes =
         planPreferences(
             current.stream().map(Placement::jobNodes).toList(),
-            selectJobNodes(snapshot.listNodes(Role.JOB)),
+            selectJobNodes(excludeNodes(snapshot.listNodes(Role.JOB), demotedNames)),
             JOB_TIMEOUT_MS);
     List<ReplicaAssignment> replicas =
         planReplicas(
@@ -119,7 +139,7 @@ public final class PlacementManager {
       }
     }
     if (changes.isEmpty()) {
-      releaseDroppedReplicas(snapshot);
+      new ReplicaRegistrations(metadata).releaseDroppedReplicas(snapshot);
     } else {
       Futures.awaitResult(metadata.commit(changes));
       LOG.info(
@@ -195,9 +215,17 @@ public final class PlacementManager {
     return lists.stream().flatMap(List::stream).collect(Collectors.toSet());
   }
 
-  private static List<List<String>> planPreferences(
+  private static List<NodeObservation> excludeNodes(
+      List<NodeObservation> nodes, Set<String> names) {
+    return nodes.stream().filter(node -> !names.contains(node.name())).toList();
+  }
+
+  private List<List<String>> planPreferences(
       List<List<String>> current, List<NodeObservation> nodes, long timeoutMs) {
-    return PreferencePlanner.planPreferences(current, listEligibleNodes(current, nodes, timeoutMs));
+    return PreferencePlanner.planPreferences(
+        current,
+        listEligibleNodes(current, nodes, timeoutMs),
+        LoadModel.of(recentLoad.getWeights(), nodes));
   }
 
   private static List<NodeInfo> listEligibleNodes(
@@ -215,7 +243,7 @@ public final class PlacementManager {
         .toList();
   }
 
-  private static List<ReplicaAssignment> planReplicas(
+  private List<ReplicaAssignment> planReplicas(
       List<List<String>> current, ClusterSnapshot snapshot) {
     List<NodeObservation> nodes = snapshot.listNodes(Role.QUERY);
     Set<String> presentNodes =
@@ -229,7 +257,7 @@ public final class PlacementManager {
             nodes.stream().filter(NodeObservation::isRunning).toList(),
             REPLICA_TIMEOUT_MS);
     Map<String, Set<Integer>> registrations = new HashMap<>();
-    listReplicaConsumers(snapshot)
+    ReplicaRegistrations.listReplicaConsumers(snapshot)
         .forEach(consumer -> registrations.put(consumer.name(), consumer.partitions().keySet()));
     return new ReplicaPlanner(
             nodes.stream().map(NodeObservation::info).toList(),
@@ -241,48 +269,8 @@ public final class PlacementManager {
                         .findReplica(partition, node)
                         .filter(
                             replica -> replica.stalenessMs() <= ClusterSnapshot.FRESHNESS_BOUND_MS)
-                        .isPresent())
+                        .isPresent(),
+            LoadModel.of(lastingLoad.getWeights(), nodes))
         .planReplicas(current.stream().map(ReplicaAssignment::of).toList());
-  }
-
-  /** Stops retaining the log for replicas that were dropped, whose nodes may never return. */
-  private void releaseDroppedReplicas(ClusterSnapshot snapshot) {
-    for (ConsumerProgress consumer : listReplicaConsumers(snapshot)) {
-      List<Versioned<Placement>> dropped =
-          snapshot.placements().values().stream()
-              .filter(entry ->
-                  consumer.partitions().containsKey(entry.value().partition())
-                      && !entry.value().replicas().contains(consumer.name()))
-              .toList();
-      if (!dropped.isEmpty()) {
-        Futures.awaitResult(metadata.readEntry(Tables.CONSUMERS, consumer.key()))
-            .ifPresent(entry -> releasePartitions(entry, dropped));
-      }
-    }
-  }
-
-  private void releasePartitions(
-      Versioned<ConsumerProgress> entry, List<Versioned<Placement>> placements) {
-    ConsumerProgress consumer = entry.value();
-    Map<Integer, PartitionProgress> retained = new TreeMap<>(consumer.partitions());
-    List<Change> changes = new ArrayList<>();
-    for (Versioned<Placement> placement : placements) {
-      retained.remove(placement.value().partition());
-      changes.add(
-          Tables.PLACEMENTS.check(
-              Table.formatKey(placement.value().partition()), placement.version()));
-    }
-    changes.add(
-        Tables.CONSUMERS.put(
-            consumer.key(),
-            new ConsumerProgress(consumer.kind(), consumer.name(), retained),
-            entry.version()));
-    Futures.awaitResult(metadata.commit(changes));
-  }
-
-  private static List<ConsumerProgress> listReplicaConsumers(ClusterSnapshot snapshot) {
-    return snapshot.consumers().stream()
-        .filter(consumer -> consumer.kind() == ConsumerProgress.Kind.REPLICA)
-        .toList();
   }
 }

@@ -1,9 +1,11 @@
 package dev.baton.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.metadata.registry.NodeInfo;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,11 @@ final class PreferencePlanner {
   private final List<List<String>> current;
   private final List<String> nodes;
   private final FailureDomains domains;
+  private final LoadModel model;
   private final List<List<String>> planned = new ArrayList<>();
 
-  private PreferencePlanner(List<List<String>> current, List<NodeInfo> nodes) {
+  private PreferencePlanner(List<List<String>> current, List<NodeInfo> nodes, LoadModel model) {
+    this.model = model;
     this.current = current;
     this.nodes = nodes.stream().map(NodeInfo::name).toList();
     this.domains = new FailureDomains(nodes);
@@ -34,11 +38,11 @@ final class PreferencePlanner {
 
   /** Returns the lists by partition; {@code current} if there are no {@code eligibleNodes}. */
   static List<List<String>> planPreferences(
-      List<List<String>> current, List<NodeInfo> eligibleNodes) {
+      List<List<String>> current, List<NodeInfo> eligibleNodes, LoadModel model) {
     if (eligibleNodes.isEmpty()) {
       return current;
     }
-    PreferencePlanner planner = new PreferencePlanner(current, eligibleNodes);
+    PreferencePlanner planner = new PreferencePlanner(current, eligibleNodes, model);
     for (int rank = 0; rank < RANK_COUNT; rank++) {
       planner.planNextRank();
     }
@@ -62,10 +66,16 @@ final class PreferencePlanner {
   }
 
   private Map<Integer, String> assignGroup(List<Integer> partitions, List<String> candidates) {
-    LoadCounter loads = new LoadCounter(domains);
-    planned.stream()
-        .filter(list -> !list.isEmpty())
-        .forEach(list -> loads.addLoad(list.getFirst(), 1));
+    LoadCounter loads = new LoadCounter(domains, model);
+    for (int partition = 0; partition < planned.size(); partition++) {
+      if (!planned.get(partition).isEmpty()) {
+        loads.addPartition(partition, planned.get(partition).getFirst());
+      }
+    }
+    List<Integer> heaviestFirst =
+        partitions.stream()
+            .sorted(Comparator.comparingInt(model.weights()::getWeight).reversed())
+            .toList();
     Map<Integer, String> owners = new TreeMap<>();
     for (int partition : partitions) {
       current.get(partition).stream()
@@ -73,26 +83,43 @@ final class PreferencePlanner {
           .findFirst()
           .ifPresent(node -> {
             owners.put(partition, node);
-            loads.addLoad(node, 1);
+            loads.addPartition(partition, node);
           });
     }
-    for (int partition : partitions) {
+    for (int partition : heaviestFirst) {
       if (!owners.containsKey(partition)) {
-        String node = loads.findLeastLoaded(candidates).orElseThrow();
+        String node = loads.findLeastLoaded(partition, candidates).orElseThrow();
         owners.put(partition, node);
-        loads.addLoad(node, 1);
+        loads.addPartition(partition, node);
       }
     }
-    while (true) {
-      String destination = loads.findLeastLoaded(candidates).orElseThrow();
-      Map.Entry<Integer, String> mostLoaded =
-          Collections.max(
-              owners.entrySet(), Comparator.comparingInt(owner -> loads.getLoad(owner.getValue())));
-      if (!loads.improvesBalance(mostLoaded.getValue(), destination)) {
-        return owners;
+    while (moveOnePartition(heaviestFirst, owners, candidates, loads)) {}
+    return owners;
+  }
+
+  /** Relieves the most utilized node that a move can relieve. Returns whether there was one. */
+  private boolean moveOnePartition(
+      List<Integer> partitions,
+      Map<Integer, String> owners,
+      List<String> candidates,
+      LoadCounter loads) {
+    List<Integer> ordered = new ArrayList<>(partitions);
+    ordered.sort(
+        Comparator.comparingDouble(
+            partition -> -loads.getUtilization(requireNonNull(owners.get(partition)))));
+    Map<Integer, String> destinationsByWeight = new HashMap<>();
+    for (int partition : ordered) {
+      String source = requireNonNull(owners.get(partition));
+      String destination =
+          destinationsByWeight.computeIfAbsent(
+              model.weights().getWeight(partition),
+              _ -> loads.findLeastLoaded(partition, candidates).orElseThrow());
+      if (loads.improvesBalance(partition, source, destination)) {
+        loads.movePartition(partition, source, destination);
+        owners.put(partition, destination);
+        return true;
       }
-      loads.moveLoad(mostLoaded.getValue(), destination);
-      mostLoaded.setValue(destination);
     }
+    return false;
   }
 }

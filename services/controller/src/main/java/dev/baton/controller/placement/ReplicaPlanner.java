@@ -31,6 +31,7 @@ final class ReplicaPlanner {
   private static final int MAX_INCOMING_COUNT = 16;
 
   private final FailureDomains domains;
+  private final LoadModel model;
   private final List<String> eligibleNodes;
   private final Predicate<String> isLost;
   private final BiPredicate<Integer, String> isCaughtUp;
@@ -46,7 +47,9 @@ final class ReplicaPlanner {
       List<NodeInfo> registeredNodes,
       List<String> eligibleNodes,
       Predicate<String> isLost,
-      BiPredicate<Integer, String> isCaughtUp) {
+      BiPredicate<Integer, String> isCaughtUp,
+      LoadModel model) {
+    this.model = model;
     this.domains = new FailureDomains(registeredNodes);
     this.eligibleNodes = eligibleNodes;
     this.isLost = isLost;
@@ -56,15 +59,17 @@ final class ReplicaPlanner {
   /** Returns the successors of the {@code current} assignments, by partition. */
   List<ReplicaAssignment> planReplicas(List<ReplicaAssignment> current) {
     List<ReplicaAssignment> planned = new ArrayList<>();
-    LoadCounter loads = new LoadCounter(domains);
+    LoadCounter loads = new LoadCounter(domains, model);
     for (ReplicaAssignment assignment : current) {
       ReplicaAssignment next =
           assignment instanceof Moving move ? finishMove(planned.size(), move) : assignment;
-      listFinalNodes(next).forEach(node -> loads.addLoad(node, 1));
+      listFinalNodes(next).forEach(node -> loads.addPartition(planned.size(), node));
       planned.add(next);
     }
 
-    planned.replaceAll(assignment -> addMissingReplicas(assignment.nodes(), loads));
+    for (int partition = 0; partition < planned.size(); partition++) {
+      planned.set(partition, addMissingReplicas(partition, planned.get(partition).nodes(), loads));
+    }
     for (int partition = 0; partition < planned.size(); partition++) {
       if (planned.get(partition) instanceof Stable stable) {
         planned.set(partition, repairReplicas(partition, stable, loads));
@@ -96,14 +101,15 @@ final class ReplicaPlanner {
         : move;
   }
 
-  private ReplicaAssignment addMissingReplicas(List<String> present, LoadCounter loads) {
+  private ReplicaAssignment addMissingReplicas(
+      int partition, List<String> present, LoadCounter loads) {
     List<String> replicas = new ArrayList<>(present);
     for (int index = replicas.size(); index < REPLICA_COUNT; index++) {
       loads
-          .findLeastLoaded(listCandidates(replicas))
+          .findLeastLoaded(partition, listCandidates(replicas))
           .ifPresent(node -> {
             replicas.add(node);
-            loads.addLoad(node, 1);
+            loads.addPartition(partition, node);
           });
     }
     return ReplicaAssignment.of(replicas);
@@ -112,11 +118,12 @@ final class ReplicaPlanner {
   /** Starts to replace a replica that is lost or that shares its peer's zone. */
   private ReplicaAssignment repairReplicas(int partition, Stable stable, LoadCounter loads) {
     return tryStartMove(
+        partition,
         stable,
         loads,
         (outgoing, staying) ->
             isMisplaced(outgoing, staying) && isCaughtUp.test(partition, staying)
-                ? loads.findLeastLoaded(listCandidates(List.of(staying)))
+                ? loads.findLeastLoaded(partition, listCandidates(List.of(staying)))
                 : Optional.empty());
   }
 
@@ -126,28 +133,29 @@ final class ReplicaPlanner {
 
   /**
    * Prefers moves toward the layout of a new cluster, so that a node that returns regains its
-   * shards.
+   * shards. Measured weights change, so they define no such layout.
    */
   private void balanceReplicas(List<ReplicaAssignment> planned, LoadCounter loads) {
     List<List<String>> initialLayout = new ArrayList<>();
-    LoadCounter initialLoads = new LoadCounter(domains);
+    LoadCounter initialLoads = new LoadCounter(domains, LoadModel.UNIFORM);
     Set<String> divergedNodes = new HashSet<>();
     for (ReplicaAssignment assignment : planned) {
-      initialLayout.add(addMissingReplicas(List.of(), initialLoads).nodes());
+      initialLayout.add(addMissingReplicas(initialLayout.size(), List.of(), initialLoads).nodes());
       assignment.nodes().stream()
           .filter(Predicate.not(initialLayout.getLast()::contains))
           .forEach(divergedNodes::add);
     }
 
+    boolean isUniform = model.isUniform();
     // No move worsens the balance, so the passes cannot undo each other.
     MoveFilter restoresLayout =
         (partition, outgoing, incoming) ->
-            initialLayout.get(partition).contains(incoming)
+            isUniform
+                && initialLayout.get(partition).contains(incoming)
                 && !initialLayout.get(partition).contains(outgoing)
                 && loads.getLoad(outgoing)
                     > Math.max(initialLoads.getLoad(outgoing), loads.getLoad(incoming));
-    MoveFilter improvesBalance =
-        (_, outgoing, incoming) -> loads.improvesBalance(outgoing, incoming);
+    MoveFilter improvesBalance = loads::improvesBalance;
     while (cancelMoves(planned, loads, restoresLayout)) {}
     cancelMoves(planned, loads, improvesBalance);
     startBalancingMoves(
@@ -172,7 +180,7 @@ final class ReplicaPlanner {
           && countCaughtUp(partition, List.of(outgoing, staying)) == REPLICA_COUNT
           && filter.allowsMove(partition, incoming, outgoing)) {
         planned.set(partition, new Stable(List.of(outgoing, staying)));
-        loads.moveLoad(incoming, outgoing);
+        loads.movePartition(partition, incoming, outgoing);
         hasCancelled = true;
       }
     }
@@ -181,10 +189,10 @@ final class ReplicaPlanner {
 
   private void startBalancingMoves(
       List<ReplicaAssignment> planned, LoadCounter loads, MoveFilter filter) {
-    LoadCounter incomingCounts = new LoadCounter(domains);
-    for (ReplicaAssignment assignment : planned) {
-      if (assignment instanceof Moving move) {
-        incomingCounts.addLoad(move.incoming(), 1);
+    LoadCounter incomingCounts = new LoadCounter(domains, LoadModel.UNIFORM);
+    for (int partition = 0; partition < planned.size(); partition++) {
+      if (planned.get(partition) instanceof Moving move) {
+        incomingCounts.addPartition(partition, move.incoming());
       }
     }
     for (int index = 0; index < planned.size(); index++) {
@@ -193,18 +201,20 @@ final class ReplicaPlanner {
           && countCaughtUp(partition, stable.nodes()) == REPLICA_COUNT) {
         ReplicaAssignment next =
             tryStartMove(
+                partition,
                 stable,
                 loads,
                 (outgoing, staying) ->
                     loads
                         .findLeastLoaded(
+                            partition,
                             listCandidates(List.of(staying)).stream()
                                 .filter(node -> filter.allowsMove(partition, outgoing, node))
                                 .toList())
                         .filter(node -> incomingCounts.getLoad(node) < MAX_INCOMING_COUNT));
         if (next instanceof Moving move) {
           planned.set(partition, move);
-          incomingCounts.addLoad(move.incoming(), 1);
+          incomingCounts.addPartition(partition, move.incoming());
         }
       }
     }
@@ -215,13 +225,16 @@ final class ReplicaPlanner {
    * node.
    */
   private static ReplicaAssignment tryStartMove(
-      Stable stable, LoadCounter loads, BiFunction<String, String, Optional<String>> findIncoming) {
+      int partition,
+      Stable stable,
+      LoadCounter loads,
+      BiFunction<String, String, Optional<String>> findIncoming) {
     for (int index = 0; index < REPLICA_COUNT && stable.nodes().size() == REPLICA_COUNT; index++) {
       String outgoing = stable.nodes().get(index);
       String staying = stable.nodes().get(1 - index);
       Optional<String> incoming = findIncoming.apply(outgoing, staying);
       if (incoming.isPresent()) {
-        loads.moveLoad(outgoing, incoming.get());
+        loads.movePartition(partition, outgoing, incoming.get());
         return new Moving(outgoing, staying, incoming.get());
       }
     }

@@ -51,14 +51,12 @@ public record ClusterStatus(
             .toList();
     // The servers of a retired cluster are expected to disappear.
     List<NodeView> nodes =
-        snapshot.nodes().values().stream()
+        NodeView.listNodes(snapshot).stream()
             .filter(node ->
-                !node.isDown()
+                node.state() != NodeView.State.DOWN
                     || logClusters.stream()
                         .noneMatch(logCluster ->
-                            logCluster.retired()
-                                && logCluster.name().equals(node.info().logCluster())))
-            .map(NodeView::of)
+                            logCluster.retired() && logCluster.name().equals(node.logCluster())))
             .toList();
     List<ConsumerView> consumers =
         snapshot.consumers().stream().map(consumer -> ConsumerView.of(consumer, snapshot)).toList();

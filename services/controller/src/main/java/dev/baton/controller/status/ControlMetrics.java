@@ -29,6 +29,9 @@ public final class ControlMetrics {
     setGauge(
         "nodes.down",
         status.nodes().stream().filter(node -> node.state() == NodeView.State.DOWN).count());
+    setGauge(
+        "nodes.demoted",
+        status.nodes().stream().filter(node -> node.state() == NodeView.State.DEMOTED).count());
 
     List<PartitionView> partitions = status.partitions();
     setGauge(

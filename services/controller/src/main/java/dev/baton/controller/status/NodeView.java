@@ -1,5 +1,6 @@
 package dev.baton.controller.status;
 
+import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
@@ -23,20 +24,28 @@ public record NodeView(
     STARTING,
     READY,
     NOT_READY,
+    DEMOTED,
     STOPPING,
     DOWN
   }
 
-  public static NodeView of(NodeObservation node) {
+  public static List<NodeView> listNodes(ClusterSnapshot snapshot) {
+    return snapshot.nodes().values().stream()
+        .map(node -> of(node, snapshot.demotions().containsKey(node.name())))
+        .toList();
+  }
+
+  private static NodeView of(NodeObservation node, boolean isDemoted) {
     NodeInfo info = node.info();
     NodeStatus status =
         node.status() == null || node.isDown()
             ? new NodeStatus(NodeStatus.Phase.STARTING, List.of(), List.of())
             : node.status();
+    State runningState = status.isReady() ? State.READY : State.NOT_READY;
     State state =
         switch (status.phase()) {
           case STARTING -> node.isDown() ? State.DOWN : State.STARTING;
-          case RUNNING -> status.isReady() ? State.READY : State.NOT_READY;
+          case RUNNING -> isDemoted ? State.DEMOTED : runningState;
           case STOPPING -> State.STOPPING;
         };
     return new NodeView(

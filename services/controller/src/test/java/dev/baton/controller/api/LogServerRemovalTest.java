@@ -50,6 +50,6 @@ class LogServerRemovalTest {
   private void startServer(String name, String logCluster, String zone) {
     NodeInfo info = new NodeInfo(name, Role.LOG, zone, new Endpoint(name, 1), "", logCluster);
     NodeStatus status = new NodeStatus(NodeStatus.Phase.RUNNING, List.of(), List.of());
-    cluster.nodes.put(name, new NodeObservation(info, status, 0, 60_000, 0));
+    cluster.nodes.put(name, new NodeObservation(info, status, 0, 60_000, 0, 0));
   }
 }

@@ -2,10 +2,12 @@ package dev.baton.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.FeatureGate;
 import dev.baton.common.ManualEventLoop;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
@@ -27,6 +29,7 @@ class PlacementManagerTest {
   private final PlacementManager manager =
       new PlacementManager(
           cluster.metadata,
+          FeatureGate.ALL_ENABLED,
           cluster::takeSnapshot,
           loop::monotonicMs,
           List.of("ingest-1", "ingest-2"));
@@ -127,7 +130,52 @@ class PlacementManagerTest {
                 new NodeStatus(NodeStatus.Phase.RUNNING, List.of("stale"), List.of()),
                 0,
                 node.uptimeMs(),
+                0,
                 0));
+  }
+
+  @Test
+  void busyPartitionGetsANodeOfItsOwnAndANewLeaderAgrees() {
+    cluster.createPartitions();
+    cluster.startNode("ingest-2", Role.INGEST, "b");
+    reportSequenceOfPartitionZero(0);
+    manager.updatePlacements();
+    assertThat(countPartitionsBesidePartitionZero()).isPositive();
+
+    loop.advanceTime(60_000);
+    reportSequenceOfPartitionZero(6_000_000);
+    manager.updatePlacements();
+    assertThat(countPartitionsBesidePartitionZero()).isZero();
+
+    var placements = cluster.takeSnapshot().placements();
+    new PlacementManager(
+            cluster.metadata,
+            FeatureGate.ALL_ENABLED,
+            cluster::takeSnapshot,
+            loop::monotonicMs,
+            List.of())
+        .updatePlacements();
+    assertThat(cluster.takeSnapshot().placements()).isEqualTo(placements);
+  }
+
+  private void reportSequenceOfPartitionZero(long sequence) {
+    Position position = new Position(1, 1);
+    cluster.setReports(
+        "ingest-1",
+        route ->
+            new PartitionStatus.Writing(
+                route.partition(),
+                new Checkpoint(position, route.partition() == 0 ? sequence : 0, 0),
+                position,
+                0));
+  }
+
+  private long countPartitionsBesidePartitionZero() {
+    List<String> writers =
+        cluster.takeSnapshot().placements().values().stream()
+            .map(entry -> entry.value().writers().getFirst())
+            .toList();
+    return writers.stream().skip(1).filter(writers.getFirst()::equals).count();
   }
 
   private void reportFreshReplicas(String node) {

@@ -8,6 +8,7 @@ import dev.baton.metadata.registry.Role;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ class PreferencePlannerTest {
   @ValueSource(ints = {1, 2, 3, 4, 12, 31, 200})
   void balancesPrimariesOverDistinctZonesAndIsStable(int nodeCount) {
     List<NodeInfo> nodes = createNodes(nodeCount);
-    List<List<String>> planned = PreferencePlanner.planPreferences(UNPLACED, nodes);
+    List<List<String>> planned = planByCount(UNPLACED, nodes);
 
     assertThat(planned)
         .allSatisfy(list ->
@@ -30,20 +31,19 @@ class PreferencePlannerTest {
                 .hasSize(Math.min(3, nodeCount))
                 .doesNotHaveDuplicates());
     assertThat(computeImbalance(planned, nodes)).isLessThanOrEqualTo(1);
-    assertThat(PreferencePlanner.planPreferences(planned, nodes)).isEqualTo(planned);
+    assertThat(planByCount(planned, nodes)).isEqualTo(planned);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 12, 31, 200})
   void lostZoneSpreadsEvenlyOverItsStandbys(int nodeCount) {
-    List<List<String>> planned =
-        PreferencePlanner.planPreferences(UNPLACED, createNodes(nodeCount));
+    List<List<String>> planned = planByCount(UNPLACED, createNodes(nodeCount));
     for (String zone : List.of("a", "b", "c")) {
       List<NodeInfo> survivors =
           createNodes(nodeCount).stream().filter(node -> !node.zone().equals(zone)).toList();
 
       assertThat(computeImbalance(planned, survivors)).isLessThanOrEqualTo(1);
-      assertThat(listOwners(PreferencePlanner.planPreferences(planned, survivors), survivors))
+      assertThat(listOwners(planByCount(planned, survivors), survivors))
           .as("owners after the takeovers")
           .isEqualTo(listOwners(planned, survivors));
     }
@@ -51,8 +51,8 @@ class PreferencePlannerTest {
 
   @Test
   void joiningNodeReceivesOnlyItsShare() {
-    List<List<String>> before = PreferencePlanner.planPreferences(UNPLACED, createNodes(9));
-    List<List<String>> after = PreferencePlanner.planPreferences(before, createNodes(10));
+    List<List<String>> before = planByCount(UNPLACED, createNodes(9));
+    List<List<String>> after = planByCount(before, createNodes(10));
 
     assertThat(
             IntStream.range(0, 257)
@@ -66,14 +66,52 @@ class PreferencePlannerTest {
   @Test
   void singleZoneStillHasStandbys() {
     List<NodeInfo> nodes = createNodes(6).stream().filter(node -> node.zone().equals("a")).toList();
-    assertThat(PreferencePlanner.planPreferences(UNPLACED, nodes))
+    assertThat(planByCount(UNPLACED, nodes))
         .allSatisfy(list -> assertThat(list).containsExactlyInAnyOrder("node-0", "node-3"));
   }
 
   @Test
   void keepsListsWhenNoNodeIsEligible() {
-    List<List<String>> planned = PreferencePlanner.planPreferences(UNPLACED, createNodes(3));
-    assertThat(PreferencePlanner.planPreferences(planned, List.of())).isEqualTo(planned);
+    List<List<String>> planned = planByCount(UNPLACED, createNodes(3));
+    assertThat(planByCount(planned, List.of())).isEqualTo(planned);
+  }
+
+  @Test
+  void nodesReceivePartitionsInProportionToTheirCapacity() {
+    LoadModel model =
+        new LoadModel(PartitionWeights.UNIFORM, Map.of("node-0", 8, "node-1", 4, "node-2", 4));
+
+    assertThat(
+            sumWeights(PreferencePlanner.planPreferences(UNPLACED, createNodes(3), model), model))
+        .isEqualTo(Map.of("node-0", 129, "node-1", 64, "node-2", 64));
+  }
+
+  @Test
+  void busyPartitionsOfOneNodeSpreadOutAndThenStay() {
+    List<NodeInfo> nodes = createNodes(9);
+    List<List<String>> before = planByCount(UNPLACED, nodes);
+    List<Double> rates =
+        before.stream().map(list -> list.getFirst().equals("node-0") ? 20_000.0 : 2_000).toList();
+    LoadModel model = new LoadModel(PartitionWeights.UNIFORM.adjustTo(rates), Map.of());
+
+    List<List<String>> after = PreferencePlanner.planPreferences(before, nodes, model);
+
+    double meanLoad = IntStream.range(0, 257).map(model.weights()::getWeight).sum() / 9.0;
+    assertThat(sumWeights(before, model).get("node-0") / meanLoad).isGreaterThan(4);
+    assertThat(sumWeights(after, model).values()).allMatch(load -> load < 1.15 * meanLoad);
+    assertThat(PreferencePlanner.planPreferences(after, nodes, model)).isEqualTo(after);
+    assertThat(model.weights().adjustTo(rates.stream().map(rate -> 1.2 * rate).toList()))
+        .isEqualTo(model.weights());
+  }
+
+  private static Map<String, Integer> sumWeights(List<List<String>> planned, LoadModel model) {
+    return IntStream.range(0, planned.size())
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                partition -> planned.get(partition).getFirst(),
+                model.weights()::getWeight,
+                Integer::sum));
   }
 
   static List<NodeInfo> createNodes(int count) {
@@ -98,5 +136,9 @@ class PreferencePlannerTest {
             .mapToInt(node -> Collections.frequency(owners, node.name()))
             .summaryStatistics();
     return loads.getMax() - loads.getMin();
+  }
+
+  private static List<List<String>> planByCount(List<List<String>> current, List<NodeInfo> nodes) {
+    return PreferencePlanner.planPreferences(current, nodes, LoadModel.UNIFORM);
   }
 }

@@ -8,6 +8,7 @@ import dev.baton.metadata.registry.ReplicaAssignment;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlannerTest {
+  private LoadModel model = LoadModel.UNIFORM;
   private final Set<String> lostNodes = new HashSet<>();
   private List<NodeInfo> nodes = PreferencePlannerTest.createNodes(3);
   private List<List<String>> replicas = Collections.nCopies(256, List.of());
@@ -37,6 +39,19 @@ class ReplicaPlannerTest {
 
     planUntilStable();
     assertBalanced();
+  }
+
+  @Test
+  void largerNodesReceiveMoreReplicas() {
+    nodes = PreferencePlannerTest.createNodes(6);
+    planUntilStable();
+    model =
+        new LoadModel(
+            PartitionWeights.UNIFORM,
+            Map.of("node-0", 3, "node-1", 3, "node-2", 3, "node-3", 1, "node-4", 1, "node-5", 1));
+    planUntilStable();
+    assertThat(countReplicas("node-0")).isBetween(126L, 130L);
+    assertThat(countReplicas("node-3")).isBetween(42L, 43L);
   }
 
   @Test
@@ -126,7 +141,7 @@ class ReplicaPlannerTest {
     List<String> eligibleNodes =
         nodes.stream().map(NodeInfo::name).filter(node -> !lostNodes.contains(node)).toList();
     replicas =
-        new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, isCaughtUp)
+        new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, isCaughtUp, model)
             .planReplicas(replicas.stream().map(ReplicaAssignment::of).toList()).stream()
                 .map(ReplicaAssignment::nodes)
                 .toList();

@@ -101,25 +101,34 @@ final class SimulatedControllers {
     leaders.add(name);
   }
 
-  private void startController(String name) {
-    SimulatedProcess process = new SimulatedProcess(simulation, name);
-    ClusterAccess access =
-        new ClusterAccess(
-            name,
-            new ClusterCredentials("", null),
-            cluster.metadata().connect(process),
-            cluster.rpc().createClient(process),
-            null);
+  static ClusterAccess connectProcess(SimulatedCluster cluster, SimulatedProcess process) {
+    return new ClusterAccess(
+        process.name(),
+        new ClusterCredentials("", null),
+        cluster.metadata().connect(process),
+        cluster.rpc().createClient(process),
+        null);
+  }
+
+  static ClusterObserver createObserver(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      ClusterAccess access,
+      BooleanSupplier isLeader) {
     SegmentStores stores =
         logCluster ->
             CompletableFuture.completedFuture(cluster.getLogCluster(logCluster).connect(process));
+    return new ClusterObserver(
+        access,
+        new NodeMonitor(process, access, process.name(), isLeader),
+        new LogClusterMonitor(process, access.awaitTable(Tables.LOG_CLUSTERS), stores, isLeader));
+  }
+
+  private void startController(String name) {
+    SimulatedProcess process = new SimulatedProcess(simulation, name);
+    ClusterAccess access = connectProcess(cluster, process);
     BooleanSupplier isLeader = () -> leaders.contains(name);
-    ClusterObserver observer =
-        new ClusterObserver(
-            access,
-            new NodeMonitor(process, access, name, isLeader),
-            new LogClusterMonitor(
-                process, access.awaitTable(Tables.LOG_CLUSTERS), stores, isLeader));
+    ClusterObserver observer = createObserver(cluster, process, access, isLeader);
     TableCache<SwitchHistory> history = access.awaitTable(SwitchHistory.TABLE);
     SwitchStore switches = new SwitchStore(access.metadata(), access.awaitSettings(), process);
     HandoffSender sender =

@@ -5,6 +5,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
@@ -13,14 +14,13 @@ import dev.baton.query.protocol.ReplyHead;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.scan.MemoryMeter;
+import dev.baton.transport.PeerFailureDetector;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
  * coordinator's loop.
  */
 final class ReplicaDirectory {
-  private static final long PROBE_TIMEOUT_MS = 200;
+  static final long UNRESPONSIVE_TIMEOUT_MS = 4_000;
+  private static final long SLOW_PROBE_MS = 200;
 
   private final ClusterAccess cluster;
   private final FeatureGate features;
@@ -36,7 +37,8 @@ final class ReplicaDirectory {
   private final Coordinator.LocalNode localNode;
   private final TableCache<Placement> placements;
   private final TableCache<NodeInfo> nodes;
-  private final Set<String> suspectedNodes = new HashSet<>();
+  private final TableCache<Demotion> demotions;
+  private final PeerFailureDetector peers;
   private final Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
 
   ReplicaDirectory(
@@ -48,8 +50,10 @@ final class ReplicaDirectory {
     this.localNode = localNode;
     this.cluster = cluster;
     this.loop = loop;
+    this.peers = new PeerFailureDetector(loop::monotonicMs, SLOW_PROBE_MS, UNRESPONSIVE_TIMEOUT_MS);
     this.placements = cluster.awaitTable(Tables.PLACEMENTS);
     this.nodes = cluster.awaitTable(Tables.NODES);
+    this.demotions = cluster.awaitTable(Tables.DEMOTIONS);
   }
 
   /** Returns the nodes of {@code partition}, the one in this zone first. */
@@ -112,25 +116,45 @@ final class ReplicaDirectory {
 
   /** A suspected node is only tried last, so a wrong suspicion costs no answer. */
   boolean isSuspected(String node) {
-    return suspectedNodes.contains(node);
+    return isSlow(node) || demotions.getEntry(node).isPresent();
   }
 
   void probeSuspectedNodes() {
-    suspectedNodes.forEach(this::probeNode);
+    List.copyOf(probes.keySet()).stream().filter(this::isSlow).forEach(this::probeNode);
   }
 
-  /**
-   * Checks that {@code node} responds, and updates its suspicion. Concurrent callers share one
-   * probe.
-   */
+  /** A late reply counts too, because the slow network may be this node's. */
+  boolean isUnresponsive(String node) {
+    return peers.measureSilenceMs(node) >= UNRESPONSIVE_TIMEOUT_MS;
+  }
+
+  private boolean isSlow(String node) {
+    return peers.measureDelayMs(node) >= SLOW_PROBE_MS;
+  }
+
+  /** Completes with whether {@code node} responds promptly. Concurrent callers share one probe. */
   CompletableFuture<Boolean> probeNode(String node) {
     CompletableFuture<Boolean> probe = probes.get(node);
     if (probe == null || probe.isDone()) {
-      probe = callNode(node, ShardRequest.PROBE, true, PROBE_TIMEOUT_MS);
+      probe = sendProbe(node);
       probes.put(node, probe);
-      loop.onCompletion(probe, _ -> suspectedNodes.remove(node), _ -> suspectedNodes.add(node));
     }
     return probe;
+  }
+
+  private CompletableFuture<Boolean> sendProbe(String node) {
+    CompletableFuture<Boolean> isPrompt = new CompletableFuture<>();
+    long sentMs = loop.monotonicMs();
+    peers.recordRequest(node);
+    loop.schedule(SLOW_PROBE_MS, () -> isPrompt.complete(false));
+    loop.onCompletion(
+        callNode(node, ShardRequest.PROBE, true, UNRESPONSIVE_TIMEOUT_MS),
+        _ -> {
+          peers.recordReply(node, loop.monotonicMs() - sentMs);
+          isPrompt.complete(true);
+        },
+        _ -> isPrompt.complete(false));
+    return isPrompt;
   }
 
   /** May be called on any thread. */

@@ -50,7 +50,6 @@ final class ScatterGather {
   private static final long ROUND_DELAY_MS = 100;
   private static final long PROBE_INTERVAL_MS = 100;
   private static final long SLOW_CALL_MS = 1500;
-  private static final long UNRESPONSIVE_TIMEOUT_MS = 4000;
 
   private final long queryId = ThreadLocalRandom.current().nextLong();
   private final Coordinator.Query query;
@@ -219,7 +218,7 @@ final class ScatterGather {
     private final Attempt attempt;
     private final CompletableFuture<List<ShardReply>> replies = new CompletableFuture<>();
     private final long sentMs = loop.monotonicMs();
-    private long lastResponseMs = sentMs;
+
     private boolean isOutstanding = true;
     private boolean hasReplied;
     private @Nullable CompletableFuture<List<ShardReply>> backup;
@@ -256,7 +255,8 @@ final class ScatterGather {
     /** After a failure too, the node may still scan or hold a reply. */
     void cancelCall() {
       if (!hasReplied) {
-        directory.callNode(node, ShardRequest.CANCEL, queryId, UNRESPONSIVE_TIMEOUT_MS);
+        directory.callNode(
+            node, ShardRequest.CANCEL, queryId, ReplicaDirectory.UNRESPONSIVE_TIMEOUT_MS);
       }
     }
 
@@ -292,8 +292,7 @@ final class ScatterGather {
 
     private void probeNode() {
       if (isAwaited()) {
-        loop.onCompletion(
-            directory.probeNode(node), _ -> handleProbe(true), _ -> handleProbe(false));
+        loop.onCompletion(directory.probeNode(node), this::handleProbe, _ -> handleProbe(false));
       }
     }
 
@@ -303,12 +302,13 @@ final class ScatterGather {
       }
       long nowMs = loop.monotonicMs();
       if (isResponsive) {
-        lastResponseMs = nowMs;
+
         if (nowMs - sentMs >= SLOW_CALL_MS && backup == null && slowHedgePermits.tryAcquire()) {
           startBackup("it is slow");
           answer.whenComplete((_, _) -> slowHedgePermits.release());
         }
-      } else if (nowMs - lastResponseMs < UNRESPONSIVE_TIMEOUT_MS) {
+      } else if (nowMs - sentMs < ReplicaDirectory.UNRESPONSIVE_TIMEOUT_MS
+          || !directory.isUnresponsive(node)) {
         startBackup("it does not respond");
       } else {
         failOver("it does not respond");

@@ -1,6 +1,7 @@
 package dev.baton.writer.simulation;
 
 import dev.baton.log.route.Route;
+import dev.baton.log.simulation.Impairment;
 import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.SimulatedNetwork;
 import dev.baton.log.simulation.Simulation;
@@ -33,6 +34,7 @@ public final class FaultInjector {
                 this::cutOneLink,
                 this::isolateHost,
                 this::shiftClock,
+                this::slowHost,
                 this::failLogCluster,
                 () -> cutTemporarily(SimulatedMetadata.WATCH_HOST, drawNode()))
             .filter(_ -> simulation.drawBoolean(0.6))
@@ -137,6 +139,15 @@ public final class FaultInjector {
         .getNode(drawNode())
         .process()
         .shiftWallClock(simulation.random().nextLong(-86_400_000, 86_400_000));
+  }
+
+  private void slowHost() {
+    String host = drawHost();
+    network.addImpairment(
+        Impairment.ofDelay(
+            (source, _) -> source.equals(host),
+            simulation.nowMs() + drawDurationMs(),
+            simulation.random().nextLong(1_500)));
   }
 
   private void cutOneLink() {

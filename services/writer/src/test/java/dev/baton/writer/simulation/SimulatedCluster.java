@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Ingest nodes and log clients that run the production classes on simulated infrastructure. */
@@ -71,12 +72,24 @@ public final class SimulatedCluster {
   private final int partitionCount;
   private final WriterLimits limits;
   private final List<String> ingestNames;
+  private final UnaryOperator<String> zones;
   private final Map<String, SimulatedLogCluster> logClusters = new TreeMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
 
   /** Starts the nodes {@code ingest-0} and up. Partition p prefers node p, then the next two. */
   public SimulatedCluster(
       Simulation simulation, int ingestNodeCount, int partitionCount, WriterLimits limits) {
+    this(simulation, ingestNodeCount, partitionCount, limits, name -> name);
+  }
+
+  /** {@code zones} returns the zone of a process name. */
+  public SimulatedCluster(
+      Simulation simulation,
+      int ingestNodeCount,
+      int partitionCount,
+      WriterLimits limits,
+      UnaryOperator<String> zones) {
+    this.zones = zones;
     this.simulation = simulation;
     this.network = new SimulatedNetwork(simulation);
     this.metadata = new SimulatedMetadata(network);
@@ -100,7 +113,9 @@ public final class SimulatedCluster {
     }
     ingestNames.forEach(name ->
         putEntry(
-            Tables.NODES, name, new NodeInfo(name, Role.INGEST, name, toEndpoint(name), "", null)));
+            Tables.NODES,
+            name,
+            new NodeInfo(name, Role.INGEST, zones.apply(name), toEndpoint(name), "", null)));
     ingestNames.forEach(this::startNode);
   }
 
@@ -197,7 +212,7 @@ public final class SimulatedCluster {
     SimulatedProcess process = new SimulatedProcess(simulation, name);
     ClusterAccess access =
         new ClusterAccess(
-            name,
+            zones.apply(name),
             new ClusterCredentials("", null),
             metadata.connect(process),
             rpc.createClient(process),

@@ -36,6 +36,10 @@ final class SimulatedConsumer {
     resumeAfterRestart();
   }
 
+  String nodeName() {
+    return nodeName;
+  }
+
   int partition() {
     return partition;
   }

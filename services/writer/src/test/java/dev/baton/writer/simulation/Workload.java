@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * run.
  */
 public final class Workload {
-  static final List<String> READER_NAMES = List.of("reader-0", "reader-1");
+  public static final List<String> READER_NAMES = List.of("reader-0", "reader-1");
   private static final long RECOVERY_TIMEOUT_MS = 40_000;
 
   private final SimulatedCluster cluster;
@@ -43,7 +43,7 @@ public final class Workload {
     return consumers;
   }
 
-  void restartNode(String name) {
+  public void restartNode(String name) {
     cluster.startNode(name);
     consumers.forEach(SimulatedConsumer::resumeAfterRestart);
   }

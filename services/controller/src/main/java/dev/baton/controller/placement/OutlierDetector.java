@@ -1,0 +1,162 @@
+package dev.baton.controller.placement;
+
+import dev.baton.common.Medians;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.metadata.registry.Demotion;
+import dev.baton.node.NodeLoad;
+import dev.baton.node.NodeStatus;
+import dev.baton.node.PartitionStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses the nodes of one role that are demoted: those that are much slower than most others, for
+ * several reports. If all are slow, none is an outlier. Not thread-safe.
+ */
+final class OutlierDetector {
+  /** A shorter latency is never a fault. */
+  private static final long MIN_LATENCY_MS = 250;
+
+  private static final int OUTLIER_FACTOR = 4;
+  private static final int MIN_PEER_COUNT = 2;
+
+  /** A slow report adds 2 to a node's score, and any other subtracts 1. */
+  private static final int DEMOTION_SCORE = 8;
+
+  /** A new process is slow until its code is compiled. */
+  private static final long WARM_UP_MS = 20_000;
+
+  /** An idle node looks fast, so only a trial shows recovery. Each failed one doubles the term. */
+  private static final long MIN_TERM_MS = 15_000;
+
+  private static final long MAX_TERM_MS = 600_000;
+
+  private static final class NodeRecord {
+    final ReaderLag readerLag = new ReaderLag();
+    long reportCount = -1;
+    long readerLagMs;
+    int score;
+    long warmUpEndMs = Long.MIN_VALUE;
+    boolean isDemoted;
+    long termMs;
+    long termEndMs = Long.MIN_VALUE / 2;
+  }
+
+  private final Map<String, NodeRecord> records = new HashMap<>();
+  private int overloadStepCount;
+
+  /** Returns whether most of the running {@code nodes} report that they are slow. */
+  static boolean isOverloaded(List<NodeObservation> nodes) {
+    return Medians.findLower(
+            nodes.stream()
+                .filter(NodeObservation::isRunning)
+                .mapToLong(OutlierDetector::getReportedLatencyMs))
+        >= MIN_LATENCY_MS;
+  }
+
+  /**
+   * Returns the demotions that should exist, given those of {@code demotedNames}. Together with the
+   * nodes that are not running, they never exceed a third of {@code nodes}, rounded up.
+   */
+  List<Demotion> chooseDemotions(
+      List<NodeObservation> nodes,
+      Map<Integer, PartitionStatus.Writing> writers,
+      Set<String> demotedNames,
+      long nowMs) {
+    records.keySet().retainAll(Set.copyOf(nodes.stream().map(NodeObservation::name).toList()));
+    List<NodeObservation> serving =
+        nodes.stream()
+            .filter(node -> node.isRunning() && !demotedNames.contains(node.name()))
+            .toList();
+    nodes.forEach(node ->
+        getRecord(node).readerLagMs = getRecord(node).readerLag.measureLagMs(node, writers));
+    boolean isRoleOverloaded =
+        Medians.findLower(serving.stream().mapToLong(this::getLatencyMs)) >= MIN_LATENCY_MS;
+    overloadStepCount = isRoleOverloaded ? overloadStepCount + 1 : 0;
+    for (NodeObservation node : nodes) {
+      updateTerm(getRecord(node), demotedNames.contains(node.name()), nowMs);
+      updateScore(node, serving, nowMs);
+    }
+    long absentCount =
+        nodes.stream().filter(node -> !node.isRunning() && !getRecord(node).isDemoted).count();
+    return nodes.stream()
+        .filter(node -> needsDemotion(node, nowMs))
+        .sorted(
+            Comparator.comparingInt((NodeObservation node) -> getRecord(node).score)
+                .thenComparing(node -> getRecord(node).isDemoted)
+                .thenComparingLong(this::getLatencyMs)
+                .reversed())
+        .limit(Math.max(0, Math.ceilDiv(nodes.size(), 3) - absentCount))
+        .map(node ->
+            new Demotion(
+                node.name(),
+                "its work waited %d ms, and that of its peers %d ms"
+                    .formatted(getLatencyMs(node), findMedianLatencyMs(listPeers(node, serving)))))
+        .toList();
+  }
+
+  /** A term ends early if the other nodes cannot carry the load. */
+  private boolean needsDemotion(NodeObservation node, long nowMs) {
+    NodeRecord record = getRecord(node);
+    if (!record.isDemoted) {
+      return node.isRunning() && record.score >= DEMOTION_SCORE;
+    }
+    return !node.hasPhase(NodeStatus.Phase.STARTING)
+        && (record.score > 0 || (nowMs < record.termEndMs && overloadStepCount < DEMOTION_SCORE));
+  }
+
+  private void updateScore(NodeObservation node, List<NodeObservation> serving, long nowMs) {
+    NodeRecord record = getRecord(node);
+    if (node.hasPhase(NodeStatus.Phase.STARTING)) {
+      record.warmUpEndMs = nowMs + WARM_UP_MS;
+      record.score = 0;
+    }
+    if (node.reportCount() != record.reportCount) {
+      record.reportCount = node.reportCount();
+      boolean isSlow = nowMs >= record.warmUpEndMs && isOutlier(node, serving);
+      record.score = Math.clamp(record.score + (isSlow ? 2 : -1), 0, DEMOTION_SCORE);
+    }
+  }
+
+  private static void updateTerm(NodeRecord record, boolean isDemoted, long nowMs) {
+    if (isDemoted && !record.isDemoted) {
+      boolean isRecurrence = nowMs - record.termEndMs < MAX_TERM_MS;
+      record.termMs = isRecurrence ? Math.min(2 * record.termMs, MAX_TERM_MS) : MIN_TERM_MS;
+      record.termEndMs = nowMs + record.termMs;
+    }
+    record.isDemoted = isDemoted;
+  }
+
+  private boolean isOutlier(NodeObservation node, List<NodeObservation> serving) {
+    if (getLatencyMs(node) < MIN_LATENCY_MS) {
+      return false;
+    }
+    List<NodeObservation> peers = listPeers(node, serving);
+    return peers.size() >= MIN_PEER_COUNT
+        && getLatencyMs(node) >= OUTLIER_FACTOR * findMedianLatencyMs(peers);
+  }
+
+  private static List<NodeObservation> listPeers(
+      NodeObservation node, List<NodeObservation> serving) {
+    return serving.stream().filter(peer -> !peer.name().equals(node.name())).toList();
+  }
+
+  private long findMedianLatencyMs(List<NodeObservation> nodes) {
+    return Medians.findUpper(nodes.stream().mapToLong(this::getLatencyMs));
+  }
+
+  private long getLatencyMs(NodeObservation node) {
+    return Math.max(getReportedLatencyMs(node), getRecord(node).readerLagMs);
+  }
+
+  private static long getReportedLatencyMs(NodeObservation node) {
+    return node.findLoad().map(NodeLoad::latencyMs).orElse(0L);
+  }
+
+  private NodeRecord getRecord(NodeObservation node) {
+    return records.computeIfAbsent(node.name(), _ -> new NodeRecord());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.baton.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.controller.FakeCluster;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.Checkpoint;
+import dev.baton.metadata.registry.Demotion;
+import dev.baton.metadata.registry.Role;
+import dev.baton.node.NodeLoad;
+import dev.baton.node.NodeStatus;
+import dev.baton.node.PartitionStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OutlierDetectorTest {
+  private static final long DOWN = -1;
+  private static final long STARTING = -2;
+
+  private final OutlierDetector detector = new OutlierDetector();
+  private Set<String> demotedNames = Set.of();
+  private long nowMs;
+  private long firstNodeStalenessMs;
+  private Map<Integer, PartitionStatus.Writing> writers =
+      Map.of(0, new PartitionStatus.Writing(0, Checkpoint.START, Checkpoint.START.position(), 10));
+
+  @Test
+  void onlyALastingOutlierIsDemoted() {
+    assertThat(reportFor(1_500, 900, 10, 10)).isEmpty();
+    assertThat(reportFor(5_000, 200, 10, 10)).isEmpty();
+    assertThat(reportFor(2_000, 900, 10, 10)).containsExactly("node-0");
+  }
+
+  @Test
+  void generalOverloadDemotesNobody() {
+    assertThat(reportFor(30_000, 3_000, 1_500, 1_000, 900, 800, 100)).isEmpty();
+  }
+
+  @Test
+  void termDoublesWhenTheFaultRecurs() {
+    reportFor(2_000, 900, 10, 10);
+    assertThat(reportFor(14_000, 10, 10, 10)).isNotEmpty();
+    assertThat(reportFor(2_000, 10, 10, 10)).isEmpty();
+
+    reportFor(2_000, 900, 10, 10);
+    assertThat(reportFor(29_000, 10, 10, 10)).isNotEmpty();
+    assertThat(reportFor(2_000, 10, 10, 10)).isEmpty();
+  }
+
+  @Test
+  void nodeThatIsSlowWhileIdleStaysDemoted() {
+    reportFor(2_000, 900, 10, 10);
+    for (int i = 0; i < 100; i++) {
+      assertThat(reportFor(500, 900, 10, 10)).containsExactly("node-0");
+    }
+  }
+
+  @Test
+  void demotedAndAbsentNodesAreAtMostAThird() {
+    assertThat(reportFor(5_000, 700, 800, 900, 10, 10, 10)).containsOnly("node-1", "node-2");
+    assertThat(reportFor(500, 10, 800, 900, 10, 10, DOWN)).containsOnly("node-2");
+    assertThat(reportFor(500, 10, 800, 900, 10, DOWN, DOWN)).isEmpty();
+  }
+
+  @Test
+  void termEndsEarlyIfTheOtherNodesAreOverloaded() {
+    reportFor(2_000, 900, 10, 10);
+    assertThat(reportFor(5_000, 10, 600, 600)).isEmpty();
+  }
+
+  @Test
+  void newProcessIsJudgedAfterItsWarmUp() {
+    reportFor(500, STARTING, 10, 10);
+    assertThat(reportFor(19_000, 900, 10, 10)).isEmpty();
+    assertThat(reportFor(3_000, 900, 10, 10)).containsExactly("node-0");
+  }
+
+  @Test
+  void readerIsDemotedIfItFallsBehindButNotWhileItFirstCatchesUp() {
+    firstNodeStalenessMs = 30_000;
+    assertThat(reportFor(10_000, 10, 10, 10)).isEmpty();
+    firstNodeStalenessMs = 500;
+    reportFor(500, 10, 10, 10);
+    firstNodeStalenessMs = 3_000;
+    assertThat(reportFor(2_000, 10, 10, 10)).containsExactly("node-0");
+  }
+
+  @Test
+  void readerIsNotDemotedForItsWritersFailure() {
+    reportFor(500, 10, 10, 10);
+    writers = Map.of();
+    firstNodeStalenessMs = 30_000;
+    assertThat(reportFor(10_000, 10, 10, 10)).isEmpty();
+  }
+
+  /** Returns the demoted nodes after each has reported its latency for {@code durationMs}. */
+  private Set<String> reportFor(long durationMs, long... latenciesMs) {
+    for (long endMs = nowMs + durationMs;
+        nowMs < endMs;
+        nowMs += PlacementManager.STEP_INTERVAL_MS) {
+      List<NodeObservation> nodes =
+          IntStream.range(0, latenciesMs.length)
+              .mapToObj(index -> observeNode(index, latenciesMs[index]))
+              .toList();
+      demotedNames =
+          detector.chooseDemotions(nodes, writers, demotedNames, nowMs).stream()
+              .map(Demotion::node)
+              .collect(Collectors.toSet());
+    }
+    return demotedNames;
+  }
+
+  private NodeObservation observeNode(int index, long latencyMs) {
+    NodeStatus.Phase phase =
+        latencyMs == STARTING ? NodeStatus.Phase.STARTING : NodeStatus.Phase.RUNNING;
+    return new NodeObservation(
+        FakeCluster.createNodeInfo("node-" + index, Role.QUERY, "zone-" + index % 3),
+        new NodeStatus(
+            phase,
+            List.of(),
+            List.of(
+                new PartitionStatus.Reading(
+                    0, "replica", Checkpoint.START, index == 0 ? firstNodeStalenessMs : 0)),
+            List.of(),
+            new NodeLoad(4, latencyMs)),
+        latencyMs == DOWN ? 10_000 : 0,
+        nowMs,
+        0,
+        nowMs / PlacementManager.STEP_INTERVAL_MS);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.baton.writer;
+
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+
+class FailoverTimeoutsTest {
+  @Test
+  void timeoutsThatExceedTheBoundAreRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new FailoverTimeouts(100, 2_000, 1_000, 1_400, 2_000, 1_500))
+        .withMessageContaining("5200 ms");
+  }
+}

@@ -1,0 +1,123 @@
+package dev.baton.writer.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.Checkpoint;
+import dev.baton.log.ReadResult;
+import dev.baton.log.route.Segment;
+import dev.baton.log.simulation.Impairment;
+import dev.baton.metadata.SimulatedMetadata;
+import dev.baton.metadata.registry.Demotion;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeCondition;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that are slow or partly cut off. Durations are in virtual time. */
+class PartialFailureTest {
+  private static final long FAULT_MS = 20_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_800, FAULT_MS})
+  void writerThatIsSlowToReachTheLogIsReplacedOnce(long delayMs) {
+    Scenario.runScript(scenario -> {
+      runWithDelay(
+          scenario,
+          (source, target) -> source.equals("ingest-0") && target.equals("blue"),
+          delayMs);
+
+      assertThat(scenario.getRoute().segments())
+          .map(Segment::writer)
+          .containsExactly("ingest-0", "ingest-1");
+      assertThat(scenario.getSegment().logCluster()).isEqualTo("blue");
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(2_000);
+    });
+  }
+
+  @Test
+  void logThatIsSlowForAllNodesCausesNoTakeover() {
+    Scenario.runScript(scenario -> {
+      runWithDelay(scenario, (_, target) -> SimulatedCluster.LOG_CLUSTERS.contains(target), 1_500);
+
+      assertThat(scenario.getRoute().segments()).map(Segment::writer).containsOnly("ingest-0");
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1_000, 1_900, 4_500})
+  void slowStandbyFencesNobody(long delayMs) {
+    Scenario.runScript(scenario -> {
+      runWithDelay(scenario, (source, _) -> source.equals("ingest-1"), delayMs);
+
+      assertThat(scenario.getEpoch()).isEqualTo(1);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 600})
+  void writerThatWasSlowDoesNotDelayItsOwnDetection(long delayMs) {
+    Scenario.runScript(scenario -> {
+      runWithDelay(
+          scenario,
+          (source, target) -> source.equals("ingest-0") && target.startsWith("ingest-"),
+          delayMs);
+      scenario.getProcess("ingest-0").crash();
+      scenario.appendBatch("ingest-2");
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(1_600);
+    });
+  }
+
+  @Test
+  void cutBetweenTwoIngestNodesIsRelayedAndReported() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(List.of("ingest-1"), 200);
+      scenario.network.cutLink("ingest-1", "ingest-0");
+      scenario.simulation.advanceTime(10_000);
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(1_000);
+      assertThat(scenario.getEpoch()).isEqualTo(1);
+      assertThat(scenario.cluster.getNode("ingest-1").health().listConditions())
+          .map(NodeCondition::message)
+          .containsExactly("reaches ingest-0 only through a relay");
+
+      scenario.network.healLinks();
+      scenario.simulation.advanceTime(5_000);
+      assertThat(scenario.cluster.getNode("ingest-1").health().listConditions()).isEmpty();
+    });
+  }
+
+  @Test
+  void readerThatIsCutOffFromTheWriterStaysFresh() {
+    Scenario.runScript(scenario -> {
+      scenario.network.cutLink("reader-0", "ingest-0");
+      History.Submission submission = scenario.appendBatch("ingest-1");
+
+      assertThat(scenario.readToTail(Checkpoint.START)).flatMap(ReadResult::batches).hasSize(1);
+      assertThat(scenario.simulation.nowMs() - submission.ackedMs).isLessThan(3_000);
+      assertThat(scenario.getEpoch()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void demotedWriterThatCannotHandOverIsTakenOver() {
+    Scenario.runScript(scenario -> {
+      scenario.network.cutLink("ingest-0", SimulatedMetadata.HOST);
+      scenario.cluster.putEntry(Tables.DEMOTIONS, "ingest-0", new Demotion("ingest-0", "slow"));
+      scenario.simulation.advanceTime(2_000);
+
+      assertThat(scenario.getSegment().writer()).isEqualTo("ingest-1");
+    });
+  }
+
+  private static void runWithDelay(
+      Scenario scenario, BiPredicate<String, String> links, long delayMs) {
+    scenario.workload.startProducers(List.of("ingest-2"), 400);
+    scenario.network.addImpairment(
+        Impairment.ofDelay(links, scenario.simulation.nowMs() + FAULT_MS, delayMs));
+    scenario.simulation.advanceTime(FAULT_MS - 1);
+  }
+}
