@@ -12,7 +12,7 @@ node may append any record at any time. These choices were reasoned, not measure
 | --- | --- | --- |
 | One worker per job, or for both | One cursor and one commit for both | Two would fetch and open every block twice. |
 | System partitions | One | Several would make a commit span partitions. One carries 2.2 MB/s at 2 million events/s, and following it costs 4% of a core. |
-| Rule-set version | A counter of the state machine; the evaluator copies rules from metadata into the log | Metadata versions are opaque, and caches see buckets in any order, so two workers could not tell whose rules are newer. |
+| Rule-set version | A counter of the state machine; the coordinator copies rules from metadata into the log | Metadata versions are opaque, and caches see buckets in any order, so two workers could not tell whose rules are newer. |
 | Rule storage | 32 groups for each environment, each with its own revision | An entry for each rule needs tombstones against a stale evaluator, and a cache on each query node for listing. An entry for each environment serializes its writes. |
 | Time of an event | The log's append time, clamped between the partition's covered time and now | With event time, late spans miss short windows, and old ones fall out of an SLO that must count them. |
 | Job time | Monotonic extrapolation, raised to the lesser of two nodes' wall clocks | With one wall clock, a jump ahead expires every SLO period, and a jump back stops evaluation. |
