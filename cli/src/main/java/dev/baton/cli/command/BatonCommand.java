@@ -31,6 +31,7 @@ public final class BatonCommand {
           SwitchCommand.class,
           LogClusterCommand.class,
           EnvironmentCommand.class,
+          UsageCommand.class,
           AuditCommand.class,
           ConsumerCommand.class,
           NodeCommand.class,

@@ -12,10 +12,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Creates, limits and deletes environments, and manages their keys. */
+/** Creates, resizes, limits and deletes environments, and manages their keys. */
 @Command(
     name = "environment",
-    description = "Create, limit and delete environments, and rotate and revoke their keys.")
+    description =
+        "Create, resize, limit and delete environments, and rotate and revoke their keys.")
 public final class EnvironmentCommand {
   private static final String PATH = "/admin/environments";
 
@@ -28,21 +29,28 @@ public final class EnvironmentCommand {
       @Option(
               names = "--partition-count",
               paramLabel = "COUNT",
-              description = "How many partitions each one spans, for life. Default: 1.")
+              description = "How many partitions each one starts with. Default: 1.")
           @Nullable Integer partitionCount,
       @Option(
               names = "--partitions",
               split = ",",
               paramLabel = "PARTITION",
               description = "Exactly these partitions instead of the least loaded ones.")
-          @Nullable List<Integer> partitions) {
+          @Nullable List<Integer> partitions,
+      @Option(
+              names = "--auto-partition",
+              negatable = true,
+              description =
+                  "Follow its traffic with more or fewer partitions. Default: on, unless partitions are given.")
+          @Nullable Boolean autoPartition) {
     JsonNode reply =
         cluster
             .connectAdmin()
             .post(
                 PATH,
                 names.stream()
-                    .map(name -> new EnvironmentRequest(name, partitionCount, partitions))
+                    .map(name ->
+                        new EnvironmentRequest(name, partitionCount, partitions, autoPartition))
                     .toList());
     AdminOutput.printReply(
         cluster,
@@ -59,7 +67,8 @@ public final class EnvironmentCommand {
 
   @Command(
       name = "update",
-      description = "Set an environment's limits. Events beyond them are erased, the oldest first.")
+      description =
+          "Set an environment's limits. Events beyond its retention or size are erased, the oldest first.")
   void updateEnvironment(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "NAME") String name,
@@ -72,14 +81,45 @@ public final class EnvironmentCommand {
               names = "--max-stored-bytes",
               paramLabel = "BYTES",
               description = "The size of one copy of its events; 0 for no limit.")
-          @Nullable Long maxStoredBytes) {
-    record Patch(@Nullable Long retentionSeconds, @Nullable Long maxStoredBytes) {}
-    if (retentionSeconds == null && maxStoredBytes == null) {
-      throw new InvalidInputException("give --retention-seconds or --max-stored-bytes");
+          @Nullable Long maxStoredBytes,
+      @Option(
+              names = "--max-events-per-second",
+              paramLabel = "RATE",
+              description = "Ingest refuses more with 429; 0 for no limit.")
+          @Nullable Long maxEventsPerSecond,
+      @Option(
+              names = "--auto-partition",
+              negatable = true,
+              description = "Follow its traffic with more or fewer partitions.")
+          @Nullable Boolean autoPartition) {
+    record Patch(
+        @Nullable Long retentionSeconds,
+        @Nullable Long maxStoredBytes,
+        @Nullable Long maxEventsPerSecond,
+        @Nullable Boolean autoPartition) {}
+    Patch patch = new Patch(retentionSeconds, maxStoredBytes, maxEventsPerSecond, autoPartition);
+    if (patch.equals(new Patch(null, null, null, null))) {
+      throw new InvalidInputException(
+          "give --retention-seconds, --max-stored-bytes, --max-events-per-second or --[no-]auto-partition");
     }
     AdminOutput.printReply(
         cluster,
-        cluster.connectAdmin().patch(formatPath(name), new Patch(retentionSeconds, maxStoredBytes)),
+        cluster.connectAdmin().patch(formatPath(name), patch),
+        environment -> printEnvironments(List.of(environment)));
+  }
+
+  @Command(name = "resize", description = "Widen or narrow an environment, also under load.")
+  void resizeEnvironment(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "COUNT", description = "How many partitions take its new batches.")
+          int partitionCount) {
+    AdminOutput.printReply(
+        cluster,
+        cluster
+            .connectAdmin()
+            .postIdempotent(
+                formatPath(name) + "/partitions", Map.of("partition_count", partitionCount)),
         environment -> printEnvironments(List.of(environment)));
   }
 
@@ -163,7 +203,14 @@ public final class EnvironmentCommand {
 
   private static void printEnvironments(Iterable<JsonNode> environments) {
     AdminOutput.printTable(
-        environments, "name", "partitions", "retention_seconds", "max_stored_bytes");
+        environments,
+        "name",
+        "partitions",
+        "write_partitions",
+        "auto_partition",
+        "max_events_per_second",
+        "retention_seconds",
+        "max_stored_bytes");
   }
 
   private static void requestDeletion(ClusterOptions cluster, String path) {

@@ -12,5 +12,5 @@ public record Widening(int environmentId, List<Integer> partitions, List<Integer
       RpcMethod.ofJson("jobs.widen", Widening.class, Boolean.class);
 
   /** After this time the node replies that it is unavailable. */
-  public static final long TIMEOUT_MS = 15_000;
+  public static final long TIMEOUT_MS = 10_000;
 }

@@ -11,6 +11,7 @@ import dev.baton.controller.api.DeletionApi;
 import dev.baton.controller.api.EnvironmentApi;
 import dev.baton.controller.api.LogClusterApi;
 import dev.baton.controller.api.SwitchApi;
+import dev.baton.controller.api.TrafficApi;
 import dev.baton.controller.api.UpgradeApi;
 import dev.baton.controller.cluster.ClusterObserver;
 import dev.baton.controller.cluster.ClusterSnapshot;
@@ -34,13 +35,16 @@ import dev.baton.controller.switching.Preflight;
 import dev.baton.controller.switching.SwitchDriver;
 import dev.baton.controller.switching.SwitchHistory;
 import dev.baton.controller.switching.SwitchStore;
+import dev.baton.controller.traffic.TrafficControl;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.RemotePartitionedLog;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -111,6 +115,14 @@ public final class ControlService {
             clusterSettings.partitionCount(),
             new KeyPropagation(access.rpc(), observer::listNodes)::awaitVersions);
     EnvironmentApi.addRoutes(router, environments);
+    TrafficControl traffic =
+        new TrafficControl(
+            node,
+            new RemotePartitionedLog(loop, new SecureRandom(), access, stores),
+            environments,
+            snapshots,
+            isLeader);
+    new TrafficApi(traffic).addRoutes(router);
     ErasureTracker erasures = new ErasureTracker(access);
     new DeletionApi(environments, new DatasetDeleter(access), erasures).addRoutes(router);
     new UpgradeApi(access).addRoutes(router);
@@ -125,8 +137,8 @@ public final class ControlService {
             new Retirement(metadata, remover, snapshots),
             new ClusterAbandonment(metadata, access.rpc(), stores, snapshots))
         .addRoutes(router);
-    Supplier<ClusterStatus> status =
-        new StatusReporter(access, snapshots, cachedHistory)::getStatus;
+    StatusReporter reporter = new StatusReporter(access, snapshots, cachedHistory);
+    Supplier<ClusterStatus> status = () -> reporter.getStatus(traffic.listBusiestEnvironments());
     ControlMetrics metrics = new ControlMetrics(access.meters());
     new ClusterApi(metadata, snapshots, status).addRoutes(router);
     node.health()
@@ -165,6 +177,7 @@ public final class ControlService {
                 ORPHAN_INTERVAL_MS,
                 isLeader,
                 new OrphanCollector(metadata, stores)::deleteOrphans),
+            traffic,
             loop);
     return () -> services.forEach(Service::close);
   }

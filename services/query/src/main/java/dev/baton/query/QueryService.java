@@ -11,6 +11,7 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.MapLease;
 import dev.baton.node.NodeContext;
+import dev.baton.node.UsageCounters;
 import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.ShardExecutor;
 import dev.baton.query.limits.QueryAdmission;
@@ -54,6 +55,7 @@ public final class QueryService implements Service {
   private final Function<Environment, MapLease.Confirmation> confirmPartitions;
   private final QueryRunner runner;
   private final MeterRegistry meters;
+  private final UsageCounters usage = new UsageCounters();
 
   private QueryService(
       NodeContext node,
@@ -102,6 +104,7 @@ public final class QueryService implements Service {
       FeatureGate features) {
     QueryService service =
         new QueryService(node, authenticator, confirmPartitions, shards, memory, features);
+    service.usage.serveMethod(node);
     service.meters.gauge("baton.query.memory.bytes", memory, QueryMemoryPool::getReservedBytes);
 
     for (QueryRoutes.QueryRoute route : QueryRoutes.ROUTES) {
@@ -176,7 +179,7 @@ public final class QueryService implements Service {
         meters.counter("baton.query.unavailable").increment();
         throw e;
       } finally {
-        sample.stop(timer);
+        usage.countQuery(environment.id(), sample.stop(timer));
       }
     };
   }

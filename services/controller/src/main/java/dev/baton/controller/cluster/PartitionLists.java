@@ -26,4 +26,11 @@ public final class PartitionLists {
     }
     return List.copyOf(sorted);
   }
+
+  public static void checkPartitionCount(int count, int partitionCount) {
+    if (count < 1 || count > partitionCount) {
+      throw new InvalidInputException(
+          "partition_count %d is not between 1 and %d".formatted(count, partitionCount));
+    }
+  }
 }

@@ -3,7 +3,9 @@ package dev.baton.controller.environment;
 import dev.baton.common.InvalidInputException;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.EnvironmentLimits;
+import dev.baton.metadata.registry.IngestionSettings;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,8 @@ public final class EnvironmentPatch {
 
   private @Nullable Long retentionSeconds;
   private @Nullable Long maxStoredBytes;
+  private @Nullable Long maxEventsPerSecond;
+  private @Nullable Boolean autoPartition;
 
   public void setRetentionSeconds(long seconds) {
     retentionSeconds = checkRange(seconds, MAX_RETENTION_SECONDS);
@@ -24,12 +28,27 @@ public final class EnvironmentPatch {
     maxStoredBytes = checkRange(bytes, Long.MAX_VALUE);
   }
 
+  public void setMaxEventsPerSecond(long rate) {
+    maxEventsPerSecond = checkRange(rate, Long.MAX_VALUE);
+  }
+
+  public void setAutoPartition(@Nullable Boolean isEnabled) {
+    autoPartition = isEnabled;
+  }
+
   Environment applyTo(Environment environment) {
     EnvironmentLimits limits = environment.resolveLimits();
-    return environment.withLimits(
-        new EnvironmentLimits(
-            selectLimit(retentionSeconds, limits.retentionSeconds()),
-            selectLimit(maxStoredBytes, limits.maxStoredBytes())));
+    IngestionSettings ingestion = environment.resolveIngestion();
+    return environment
+        .withIngestion(
+            new IngestionSettings(
+                Objects.requireNonNullElse(autoPartition, ingestion.autoPartition()),
+                ingestion.minPartitionCount(),
+                selectLimit(maxEventsPerSecond, ingestion.maxEventsPerSecond())))
+        .withLimits(
+            new EnvironmentLimits(
+                selectLimit(retentionSeconds, limits.retentionSeconds()),
+                selectLimit(maxStoredBytes, limits.maxStoredBytes())));
   }
 
   private static @Nullable Long selectLimit(@Nullable Long requested, @Nullable Long current) {

@@ -17,6 +17,7 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.IngestionSettings;
 import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -129,6 +130,24 @@ public final class EnvironmentRegistry {
     return EnvironmentView.of(updateEnvironment(name, patch::applyTo), Map.of());
   }
 
+  /** Stores {@code update} of the current entry of {@code environment}, or throws a 404. */
+  public Versioned<Environment> commitUpdate(
+      Environment environment, UnaryOperator<Environment> update) {
+    return Futures.awaitResult(
+        metadata.updateEntry(
+            Tables.ENVIRONMENTS,
+            Table.formatKey(environment.id()),
+            current ->
+                update.apply(
+                    current.orElseThrow(() -> createNotFoundException(environment.name())))));
+  }
+
+  /** Returns the value of {@code entry} once the healthy nodes have loaded it. */
+  public Environment awaitUpdate(Versioned<Environment> entry) {
+    awaitPropagation.accept(Map.of(Table.formatKey(entry.value().id()), entry.version()));
+    return entry.value();
+  }
+
   public Deletion deleteEnvironment(String name) {
     return deleteEnvironments(List.of(name)).stream()
         .findFirst()
@@ -239,6 +258,11 @@ public final class EnvironmentRegistry {
                         new ApiKey(secret.getKey(), Secrets.hashSecret(secret.getValue())))
                     .toList());
         environment.partitions().forEach(partition -> loads[partition]++);
+        if (request.resolveAutoPartition(features)) {
+          environment =
+              environment.withIngestion(
+                  new IngestionSettings(true, environment.partitions().size(), null));
+        }
         views.add(EnvironmentView.of(environment, secrets));
         changes.add(Tables.ENVIRONMENTS.put(id, environment, Versioned.ABSENT));
       }
@@ -263,10 +287,7 @@ public final class EnvironmentRegistry {
       return PartitionLists.validatePartitions(request.partitions(), partitionCount);
     }
     int count = Objects.requireNonNullElse(request.partitionCount(), 1);
-    if (count < 1 || count > partitionCount) {
-      throw new InvalidInputException(
-          "partition_count %d is not between 1 and %d".formatted(count, partitionCount));
-    }
+    PartitionLists.checkPartitionCount(count, partitionCount);
     return IntStream.range(0, partitionCount)
         .boxed()
         .sorted(Comparator.comparingInt(partition -> loads[partition]))
@@ -286,15 +307,7 @@ public final class EnvironmentRegistry {
   }
 
   private Environment updateEnvironment(String name, UnaryOperator<Environment> update) {
-    String entryKey = Table.formatKey(resolveName(name).id());
-    Versioned<Environment> updated =
-        Futures.awaitResult(
-            metadata.updateEntry(
-                Tables.ENVIRONMENTS,
-                entryKey,
-                current -> update.apply(current.orElseThrow(() -> createNotFoundException(name)))));
-    awaitPropagation.accept(Map.of(entryKey, updated.version()));
-    return updated.value();
+    return awaitUpdate(commitUpdate(resolveName(name), update));
   }
 
   private static void checkRequestCount(int environmentCount) {

@@ -1,5 +1,7 @@
 package dev.baton.controller.environment;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * ones (default 1).
  */
 public record EnvironmentRequest(
-    String name, @Nullable Integer partitionCount, @Nullable List<Integer> partitions) {
+    String name,
+    @Nullable Integer partitionCount,
+    @Nullable List<Integer> partitions,
+    @Nullable Boolean autoPartition) {
   private static final int MAX_NAME_LENGTH = 255;
 
   public EnvironmentRequest {
@@ -29,5 +34,22 @@ public record EnvironmentRequest(
           "partition_count %d contradicts partitions %s; give only one of them"
               .formatted(partitionCount, partitions));
     }
+  }
+
+  public EnvironmentRequest(
+      String name, @Nullable Integer partitionCount, @Nullable List<Integer> partitions) {
+    this(name, partitionCount, partitions, null);
+  }
+
+  boolean resolveAutoPartition(FeatureGate features) {
+    if (autoPartition == null) {
+      return partitionCount == null
+          && partitions == null
+          && features.isEnabled(Feature.PARTITION_MAPS);
+    }
+    if (autoPartition) {
+      features.requireFeature(Feature.PARTITION_MAPS, "auto_partition");
+    }
+    return autoPartition;
   }
 }

@@ -10,25 +10,31 @@ import org.jspecify.annotations.Nullable;
 public record EnvironmentView(
     String name,
     List<Integer> partitions,
+    List<Integer> writePartitions,
+    boolean autoPartition,
     @Nullable String ingestKey,
     @Nullable String queryKey,
     List<Key> keys,
     @Nullable Long retentionSeconds,
-    @Nullable Long maxStoredBytes) {
+    @Nullable Long maxStoredBytes,
+    @Nullable Long maxEventsPerSecond) {
   private static final int KEY_ID_LENGTH = 12;
 
   /** A valid key, identified by a prefix of its hash. */
   public record Key(String id, ApiKey.Kind kind) {}
 
-  static EnvironmentView of(Environment environment, Map<ApiKey.Kind, String> secrets) {
+  public static EnvironmentView of(Environment environment, Map<ApiKey.Kind, String> secrets) {
     return new EnvironmentView(
         environment.name(),
         environment.partitions(),
+        environment.resolveMap().writePartitions().stream().sorted().toList(),
+        environment.resolveIngestion().autoPartition(),
         secrets.get(ApiKey.Kind.INGEST),
         secrets.get(ApiKey.Kind.QUERY),
         environment.keys().stream().map(key -> new Key(getKeyId(key), key.kind())).toList(),
         environment.resolveLimits().retentionSeconds(),
-        environment.resolveLimits().maxStoredBytes());
+        environment.resolveLimits().maxStoredBytes(),
+        environment.resolveIngestion().maxEventsPerSecond());
   }
 
   static String getKeyId(ApiKey key) {

@@ -24,6 +24,7 @@ public record ClusterStatus(
     int supportedLevel,
     int partitionCount,
     long eventsPerSecond,
+    List<EnvironmentRate> busiestEnvironments,
     @Nullable SwitchView currentSwitch,
     AuditSummary audit,
     List<LogClusterView> logClusters,
@@ -32,10 +33,14 @@ public record ClusterStatus(
     List<PartitionView> partitions,
     List<PartitionView> systemPartitions) {
 
+  /** The events that an environment sent in the last second. */
+  public record EnvironmentRate(String name, long eventsPerSecond, int writePartitionCount) {}
+
   /** The totals of the {@link AuditReport}. */
   public record AuditSummary(int handoffCount, long pendingCount, long mismatchCount) {}
 
   static ClusterStatus of(
+      List<EnvironmentRate> busiestEnvironments,
       ClusterSnapshot snapshot,
       SwitchHistory history,
       List<AuditArchive> archives,
@@ -81,6 +86,7 @@ public record ClusterStatus(
                 .filter(node -> !node.isDown())
                 .mapToDouble(NodeObservation::eventsPerSecond)
                 .sum()),
+        busiestEnvironments,
         history
             .findCurrent()
             .map(current -> SwitchView.of(current, snapshot.settings(), snapshot.routes()))

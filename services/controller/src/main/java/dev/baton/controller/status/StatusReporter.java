@@ -9,6 +9,7 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -38,9 +39,13 @@ public final class StatusReporter {
                 consumers.getEntry(key).isPresent() ? ThreadEventLoop.readMonotonicMs() : null));
   }
 
-  public ClusterStatus getStatus() {
+  public ClusterStatus getStatus(List<ClusterStatus.EnvironmentRate> busiestEnvironments) {
     return ClusterStatus.of(
-        snapshots.get(), history.get().value(), archives.listValues(), this::isInactive);
+        busiestEnvironments,
+        snapshots.get(),
+        history.get().value(),
+        archives.listValues(),
+        this::isInactive);
   }
 
   /** Users' consumers are not polled, so only their commits show that they run. */

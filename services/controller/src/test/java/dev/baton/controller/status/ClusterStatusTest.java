@@ -76,6 +76,6 @@ class ClusterStatusTest {
 
   private ClusterStatus getStatus() {
     return ClusterStatus.of(
-        cluster.takeSnapshot(), SwitchHistory.EMPTY.value(), List.of(), _ -> true);
+        List.of(), cluster.takeSnapshot(), SwitchHistory.EMPTY.value(), List.of(), _ -> true);
   }
 }

@@ -1,0 +1,27 @@
+package dev.baton.controller.api;
+
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
+import dev.baton.controller.traffic.TrafficControl;
+
+/** Serves {@code /admin/usage} and the resizing of environments. */
+public record TrafficApi(TrafficControl traffic) {
+  record ResizeRequest(Integer partitionCount) {
+    ResizeRequest {
+      if (partitionCount == null) {
+        throw new InvalidInputException("partition_count is required");
+      }
+    }
+  }
+
+  public void addRoutes(AdminRouter router) {
+    router.addRoute("GET", "/usage", _ -> traffic.collectUsage());
+    router.addRoute(
+        "POST",
+        "/environments/{name}/partitions",
+        request ->
+            traffic.resizeEnvironment(
+                request.pathParameter("name"),
+                Json.parse(request.body(), ResizeRequest.class).partitionCount()));
+  }
+}

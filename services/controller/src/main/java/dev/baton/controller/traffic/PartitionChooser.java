@@ -1,0 +1,81 @@
+package dev.baton.controller.traffic;
+
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.logclient.protocol.UsageMethods.FlowLoad;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.node.PartitionStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Chooses the write partitions of an environment's new width. */
+record PartitionChooser(ClusterSnapshot snapshot, List<FlowLoad> loads) {
+  private static final long MAX_HEALTHY_STALENESS_MS = 3_000;
+
+  /**
+   * Narrowing drops the partitions that were added last. Widening prefers healthy partitions with
+   * little load, those that the environment's queries cover anyway, and nodes that it uses least.
+   */
+  List<Integer> choosePartitions(Environment environment, int width) {
+    List<Integer> chosen = new ArrayList<>(environment.resolveMap().writePartitions());
+    int partitionCount = snapshot.settings().partitionCount();
+    long[] otherLoads = new long[partitionCount];
+    loads.stream()
+        .filter(load -> load.flow().environmentId() != environment.id())
+        .forEach(load -> otherLoads[load.flow().partition()] += load.offeredLoad());
+    List<Integer> candidates = new ArrayList<>(IntStream.range(0, partitionCount).boxed().toList());
+    // Environments that widen at the same moment break ties differently.
+    Collections.shuffle(candidates, new SplittableRandom(environment.id()));
+    candidates.removeAll(chosen);
+    Set<Integer> healthy = candidates.stream().filter(this::isHealthy).collect(Collectors.toSet());
+    Map<String, Integer> useCountsByNode = new HashMap<>();
+    chosen.forEach(partition -> countUses(partition, useCountsByNode));
+    Comparator<Integer> preference =
+        Comparator.comparing((Integer partition) -> !healthy.contains(partition))
+            .thenComparingLong(
+                partition -> otherLoads[partition] / (AutoPartitionPolicy.TARGET_LOAD / 2))
+            .thenComparing(partition -> !environment.partitions().contains(partition))
+            .thenComparingInt(partition ->
+                streamNodes(partition)
+                    .mapToInt(node -> useCountsByNode.getOrDefault(node, 0))
+                    .sum());
+    while (chosen.size() < width) {
+      Integer best = Collections.min(candidates, preference);
+      candidates.remove(best);
+      chosen.add(best);
+      countUses(best, useCountsByNode);
+    }
+    return List.copyOf(chosen.subList(0, width));
+  }
+
+  private boolean isHealthy(int partition) {
+    Predicate<PartitionStatus.Reading> isFresh =
+        reading -> reading.stalenessMs() <= MAX_HEALTHY_STALENESS_MS;
+    String job =
+        ConsumerProgress.formatKey(
+            ConsumerProgress.Kind.JOB, ConsumerProgress.JOB_NAMES.getFirst());
+    return snapshot.writers().containsKey(partition)
+        && snapshot.listReplicas(partition).stream().anyMatch(isFresh)
+        && snapshot.findReader(partition, job).filter(isFresh).isPresent();
+  }
+
+  private void countUses(int partition, Map<String, Integer> useCountsByNode) {
+    streamNodes(partition).forEach(node -> useCountsByNode.merge(node, 1, Integer::sum));
+  }
+
+  private Stream<String> streamNodes(int partition) {
+    Placement placement = snapshot.getPlacement(partition);
+    return Stream.concat(placement.writers().stream().limit(1), placement.replicas().stream());
+  }
+}

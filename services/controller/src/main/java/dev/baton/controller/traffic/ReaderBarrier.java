@@ -1,0 +1,78 @@
+package dev.baton.controller.traffic;
+
+import dev.baton.common.Futures;
+import dev.baton.common.Polling;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.MapLease;
+import dev.baton.node.Widening;
+import dev.baton.transport.rpc.RpcMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits until queries and jobs include an environment's partitions. Thread-safe and blocking. */
+record ReaderBarrier(ClusterAccess cluster) {
+  private static final long CALL_TIMEOUT_MS = 300;
+
+  /** Allows for clocks that run at different rates. */
+  private static final long LEASE_MARGIN_MS = 50;
+
+  /** {@code entry} must have been committed before this call. */
+  void awaitReaders(Versioned<Environment> entry, List<Integer> addedPartitions) {
+    Environment environment = entry.value();
+    Widening widening = new Widening(environment.id(), environment.partitions(), addedPartitions);
+    Futures.awaitResult(cluster.metadata().refreshCaches());
+    CompletableFuture<Boolean> areJobsReady = askJobs(widening);
+    KeyAuthenticator.EnvironmentVersions versions =
+        new KeyAuthenticator.EnvironmentVersions(
+            Map.of(Table.formatKey(environment.id()), entry.version()));
+    Polling.waitUntil(
+        MapLease.DURATION_MS + LEASE_MARGIN_MS,
+        () ->
+            !Futures.collectAll(
+                    callNodes(Role.QUERY, KeyAuthenticator.HAS_VERSIONS, versions, CALL_TIMEOUT_MS))
+                .join()
+                .contains(false));
+    if (!Polling.waitUntil(
+        Widening.TIMEOUT_MS, () -> areJobsReady.join() || askJobs(widening).join())) {
+      throw new UnavailableException(
+          "environment \"%s\" keeps its partitions, because no job node has caught up on partitions %s; see \"baton status\""
+              .formatted(environment.name(), addedPartitions));
+    }
+  }
+
+  /** Completes with true as soon as one job node confirms, since all share one state. */
+  CompletableFuture<Boolean> askJobs(Widening widening) {
+    CompletableFuture<Boolean> isConfirmed = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> calls =
+        callNodes(Role.JOB, Widening.METHOD, widening, Widening.TIMEOUT_MS);
+    calls.forEach(call ->
+        call.thenAccept(isReady -> {
+          if (isReady) {
+            isConfirmed.complete(true);
+          }
+        }));
+    Futures.collectAll(calls)
+        .thenAccept(replies -> isConfirmed.complete(replies.isEmpty() || replies.contains(true)));
+    return isConfirmed;
+  }
+
+  private <Q> List<CompletableFuture<Boolean>> callNodes(
+      Role role, RpcMethod<Q, Boolean> method, Q request, long timeoutMs) {
+    return cluster.awaitTable(Tables.NODES).listValues().stream()
+        .filter(node -> node.role() == role)
+        .map(node ->
+            cluster
+                .rpc()
+                .call(node.rpcEndpoint(), method, request, timeoutMs)
+                .exceptionally(_ -> false))
+        .toList();
+  }
+}

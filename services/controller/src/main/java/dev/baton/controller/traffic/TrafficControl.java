@@ -1,0 +1,216 @@
+package dev.baton.controller.traffic;
+
+import dev.baton.common.BatonException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.common.PeriodicTask;
+import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.PartitionLists;
+import dev.baton.controller.environment.EnvironmentRegistry;
+import dev.baton.controller.environment.EnvironmentView;
+import dev.baton.controller.status.ClusterStatus;
+import dev.baton.log.map.FencedLog;
+import dev.baton.logclient.protocol.UsageMethods.FlowLoad;
+import dev.baton.logclient.protocol.UsageMethods.LoadRequest;
+import dev.baton.logclient.protocol.UsageMethods.Throttle;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeContext;
+import dev.baton.node.PartitionStatus;
+import dev.baton.node.Widening;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures the environments' traffic on every controller. The leader also resizes and throttles
+ * them. Thread-safe; requests block.
+ */
+public final class TrafficControl implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(TrafficControl.class);
+  private static final int MAX_CONCURRENT_RESIZE_COUNT = 16;
+  private static final int BUSIEST_ENVIRONMENT_COUNT = 3;
+  private static final Duration RESIZE_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** A replica that is staler than this is being rebuilt, which no throttle would shorten much. */
+  private static final long MAX_LAG_MS = 3_600_000;
+
+  private final FeatureGate features;
+  private final Supplier<ClusterSnapshot> snapshots;
+  private final EnvironmentRegistry registry;
+  private final TableCache<Environment> environments;
+  private final LoadMonitor monitor;
+  private final UsageCollector usage;
+  private final Repartitioner repartitioner;
+  private final AutoPartitionPolicy widthPolicy;
+  private final BackpressurePolicy backpressure = new BackpressurePolicy();
+  private final Set<Integer> repartitionedIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> resizingIds = ConcurrentHashMap.newKeySet();
+  private final List<Service> tasks;
+
+  public TrafficControl(
+      NodeContext node,
+      FencedLog log,
+      EnvironmentRegistry registry,
+      Supplier<ClusterSnapshot> snapshots,
+      BooleanSupplier isLeader) {
+    ClusterAccess cluster = node.cluster();
+    this.snapshots = snapshots;
+    this.registry = registry;
+    features = cluster.watchFeatures();
+    environments = cluster.awaitTable(Tables.ENVIRONMENTS);
+    environments.addListener(key ->
+        environments
+            .getValue(key)
+            .filter(environment -> environment.map() != null)
+            .ifPresentOrElse(
+                environment -> repartitionedIds.add(environment.id()),
+                () -> repartitionedIds.remove(Integer.valueOf(key))));
+    monitor = new LoadMonitor(cluster.rpc());
+    usage = new UsageCollector(cluster, snapshots, node.self().name());
+    widthPolicy = new AutoPartitionPolicy(cluster.awaitSettings().partitionCount());
+    ReaderBarrier barrier = new ReaderBarrier(cluster);
+    repartitioner =
+        new Repartitioner(
+            registry,
+            (environment, width) ->
+                new PartitionChooser(snapshots.get(), monitor.listLoads())
+                    .choosePartitions(environment, width),
+            barrier::awaitReaders);
+    MapPruner pruner = new MapPruner(registry, log);
+    UsageMetrics metrics = new UsageMetrics(cluster.meters());
+    BooleanSupplier isEnabled = () -> features.isEnabled(Feature.USAGE);
+    tasks =
+        List.of(
+            new PeriodicTask(
+                "traffic",
+                LoadMonitor.INTERVAL_MS,
+                isEnabled,
+                () -> controlTraffic(isLeader.getAsBoolean())),
+            new PeriodicTask(
+                "usage-metrics",
+                UsageMetrics.INTERVAL_MS,
+                isEnabled,
+                () ->
+                    metrics.updateGauges(
+                        isLeader.getAsBoolean() ? usage.collectUsage() : List.of())),
+            new PeriodicTask(
+                "partition-maps",
+                MapPruner.INTERVAL_MS,
+                isLeader,
+                () -> maintainMaps(pruner, barrier)));
+  }
+
+  public List<UsageView> collectUsage() {
+    features.requireFeature(Feature.USAGE, "usage by environment");
+    return usage.collectUsage();
+  }
+
+  /** Returns once new batches go to {@code width} partitions. */
+  public EnvironmentView resizeEnvironment(String name, int width) {
+    features.requireFeature(Feature.PARTITION_MAPS, "a change of an environment's partitions");
+    PartitionLists.checkPartitionCount(width, snapshots.get().settings().partitionCount());
+    return EnvironmentView.of(
+        repartitioner.resizeEnvironment(registry.resolveName(name), width, false), Map.of());
+  }
+
+  public List<ClusterStatus.EnvironmentRate> listBusiestEnvironments() {
+    Map<Integer, Long> ratesById = monitor.sumLoads(FlowLoad::eventCount);
+    return listEnvironments(ratesById.keySet()).stream()
+        .map(environment ->
+            new ClusterStatus.EnvironmentRate(
+                environment.name(),
+                ratesById.getOrDefault(environment.id(), 0L),
+                environment.resolveMap().writePartitions().size()))
+        .sorted(Comparator.comparingLong(ClusterStatus.EnvironmentRate::eventsPerSecond).reversed())
+        .limit(BUSIEST_ENVIRONMENT_COUNT)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(Service::close);
+  }
+
+  /**
+   * Returns the staleness of the freshest live replica of each partition on which all lack events.
+   */
+  static Map<Integer, Long> measureLags(ClusterSnapshot snapshot) {
+    Map<Integer, Long> stalenessByPartition = new HashMap<>();
+    snapshot
+        .writers()
+        .forEach((partition, writing) ->
+            snapshot.listReplicas(partition).stream()
+                .min(Comparator.comparingLong(PartitionStatus.Reading::stalenessMs))
+                .filter(replica ->
+                    replica.stalenessMs() < MAX_LAG_MS
+                        && replica.applied().sequence() < writing.confirmed().sequence())
+                .ifPresent(replica -> stalenessByPartition.put(partition, replica.stalenessMs())));
+    return stalenessByPartition;
+  }
+
+  private void controlTraffic(boolean isLeader) {
+    ClusterSnapshot snapshot = snapshots.get();
+    long nowMs = ThreadEventLoop.readMonotonicMs();
+    List<Throttle> throttles =
+        backpressure.planThrottles(measureLags(snapshot), monitor.listLoads(), nowMs);
+    monitor.pollWriters(
+        snapshot.listNodes(Role.INGEST), new LoadRequest(isLeader ? throttles : null));
+    Map<Integer, Long> loadsById = monitor.sumLoads(FlowLoad::offeredLoad);
+    Set<Integer> ids = new HashSet<>(repartitionedIds);
+    ids.addAll(loadsById.keySet());
+    List<Environment> candidates = listEnvironments(ids);
+    Map<Integer, Integer> widthsById = widthPolicy.planWidths(candidates, loadsById, nowMs);
+    for (Environment environment : candidates) {
+      Integer width = widthsById.get(environment.id());
+      if (isLeader
+          && width != null
+          && resizingIds.size() < MAX_CONCURRENT_RESIZE_COUNT
+          && resizingIds.add(environment.id())) {
+        Thread.startVirtualThread(() -> resizeAutomatically(environment, width));
+      }
+    }
+  }
+
+  private void resizeAutomatically(Environment environment, int width) {
+    try {
+      repartitioner.resizeEnvironment(environment, width, true);
+    } catch (BatonException e) {
+      LOG.warn(
+          "Resizing environment \"{}\" to {} partitions failed: {}",
+          environment.name(),
+          width,
+          e.getMessage());
+      LockSupport.parkNanos(RESIZE_RETRY_DELAY.toNanos());
+    } finally {
+      resizingIds.remove(environment.id());
+    }
+  }
+
+  private void maintainMaps(MapPruner pruner, ReaderBarrier barrier) {
+    List<Environment> repartitioned = listEnvironments(repartitionedIds);
+    // The job state forgets added partitions if its log is abandoned or discarded.
+    repartitioned.forEach(environment ->
+        barrier.askJobs(new Widening(environment.id(), environment.partitions(), List.of())));
+    pruner.pruneMaps(repartitioned);
+  }
+
+  private List<Environment> listEnvironments(Set<Integer> ids) {
+    return ids.stream().flatMap(id -> environments.getValue(id).stream()).toList();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.baton.controller.traffic;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** Publishes each measure of usage for its largest environments only. One thread calls it. */
+final class UsageMetrics {
+  static final long INTERVAL_MS = 10_000;
+  static final int MAX_SERIES_PER_GAUGE = 20;
+
+  private record Measure(MultiGauge gauge, ToDoubleFunction<UsageView> getValue) {}
+
+  private final List<Measure> measures = new ArrayList<>();
+
+  UsageMetrics(MeterRegistry meters) {
+    Map.<String, ToDoubleFunction<UsageView>>of(
+            "events.per.second",
+            UsageView::eventsPerSecond,
+            "bytes.per.second",
+            view -> (double) view.bytesPerSecond(),
+            "acked.events",
+            view -> (double) view.ackedEvents(),
+            "stored.bytes",
+            view -> (double) view.storedBytes(),
+            "refused.requests",
+            view -> (double) view.refusedRequests(),
+            "query.seconds",
+            UsageView::querySeconds)
+        .forEach((name, getValue) ->
+            measures.add(
+                new Measure(MultiGauge.builder("baton.usage." + name).register(meters), getValue)));
+  }
+
+  void updateGauges(List<UsageView> usage) {
+    for (Measure measure : measures) {
+      measure
+          .gauge()
+          .register(
+              usage.stream()
+                  .sorted(Comparator.comparingDouble(measure.getValue()).reversed())
+                  .limit(MAX_SERIES_PER_GAUGE)
+                  .<MultiGauge.Row<?>>map(view ->
+                      MultiGauge.Row.of(
+                          Tags.of("environment", view.name()),
+                          measure.getValue().applyAsDouble(view)))
+                  .toList(),
+              true);
+    }
+  }
+}
