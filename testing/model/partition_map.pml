@@ -1,5 +1,5 @@
 /*
- * An environment that changes its partitions: MappedAppender, PartitionWriter and Repartitioner.
+ * An environment that changes its partitions: MappedAppender, PartitionWriter and MapPruner.
  *
  * Version v of the map assigns one batch to owner[v]. Senders repeat that batch, each time with any
  * map that was ever published. A writer may fail at any time, and lose any suffix of what it has not

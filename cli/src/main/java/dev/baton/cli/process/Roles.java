@@ -34,6 +34,7 @@ import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.MapLease;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
+import dev.baton.node.PartitionMaps;
 import dev.baton.query.QueryService;
 import dev.baton.replica.ReplicaHost;
 import dev.baton.replica.ReplicaSettings;
@@ -208,7 +209,7 @@ final class Roles {
     MapLease lease =
         new MapLease(
             node.cluster().metadata()::refreshCaches,
-            authenticator::reloadEnvironment,
+            new PartitionMaps(node)::reloadEnvironment,
             log.fencedLog(),
             node.cluster().watchFeatures());
     trackService(

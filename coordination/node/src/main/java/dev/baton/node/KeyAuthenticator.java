@@ -67,11 +67,6 @@ public final class KeyAuthenticator {
     return environment;
   }
 
-  /** Returns the newest cached entry of {@code environment}, or itself if it has been deleted. */
-  public Environment reloadEnvironment(Environment environment) {
-    return environments.getValue(environment.id()).orElse(environment);
-  }
-
   private void indexEnvironment(String id) {
     Versioned<Environment> previous = indexedEntries.get(id);
     Versioned<Environment> current = environments.getEntry(id).orElse(null);

@@ -11,8 +11,8 @@ import dev.baton.metadata.registry.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /**
  * Tells a query's coordinator whether it knows every partition that has an environment's events.
@@ -33,14 +33,15 @@ public final class MapLease {
   public record Confirmation(Environment environment, boolean isComplete) {}
 
   private final Supplier<CompletableFuture<Void>> refreshCaches;
-  private final UnaryOperator<Environment> reloadEnvironment;
+  private final BiFunction<Environment, Long, Environment> reloadEnvironment;
   private final FencedLog log;
   private final FeatureGate features;
   private volatile long expiryMs = Long.MIN_VALUE;
 
+  /** {@code reloadEnvironment} acts as {@link PartitionMaps#reloadEnvironment} does. */
   public MapLease(
       Supplier<CompletableFuture<Void>> refreshCaches,
-      UnaryOperator<Environment> reloadEnvironment,
+      BiFunction<Environment, Long, Environment> reloadEnvironment,
       FencedLog log,
       FeatureGate features) {
     this.refreshCaches = refreshCaches;
@@ -63,7 +64,7 @@ public final class MapLease {
     long startMs = ThreadEventLoop.readMonotonicMs();
     long deadlineMs = startMs + CONFIRMATION_TIMEOUT_MS;
     while (isRequired() && expiryMs <= startMs) {
-      Environment cached = reloadEnvironment.apply(environment);
+      Environment cached = reloadEnvironment.apply(environment, PartitionMap.NO_VERSION);
       long timeoutMs = deadlineMs - ThreadEventLoop.readMonotonicMs();
       if (timeoutMs <= 0) {
         return new Confirmation(cached, false);
@@ -80,11 +81,17 @@ public final class MapLease {
           () ->
               fences.state() == Future.State.SUCCESS
                   || expiryMs > startMs
-                  || !reloadEnvironment.apply(cached).equals(cached));
+                  || !reloadEnvironment
+                      .apply(
+                          cached,
+                          fences.isCompletedExceptionally()
+                              ? map.version()
+                              : PartitionMap.NO_VERSION)
+                      .equals(cached));
       if (fences.state() == Future.State.SUCCESS) {
         break;
       }
     }
-    return new Confirmation(reloadEnvironment.apply(environment), true);
+    return new Confirmation(reloadEnvironment.apply(environment, PartitionMap.NO_VERSION), true);
   }
 }

@@ -21,7 +21,7 @@ class MapLeaseTest {
   private final MapLease lease =
       new MapLease(
           () -> CompletableFuture.completedFuture(null),
-          _ -> cachedEntries.size() > 1 ? cachedEntries.remove() : cachedEntries.element(),
+          (_, _) -> cachedEntries.size() > 1 ? cachedEntries.remove() : cachedEntries.element(),
           log,
           FeatureGate.ALL_ENABLED);
 

@@ -19,6 +19,7 @@ import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.PartitionMaps;
 import dev.baton.node.UsageCounters;
 import dev.baton.transport.http.BodyReceiver;
 import dev.baton.transport.http.CrossOrigin;
@@ -51,6 +52,7 @@ final class IngestEndpoint implements StreamingHandler {
   /** What all endpoints of a node share. */
   record Pipeline(
       KeyAuthenticator keys,
+      PartitionMaps maps,
       RequestMemoryPool budget,
       EncoderPool encoders,
       MappedAppender appender,
@@ -202,7 +204,10 @@ final class IngestEndpoint implements StreamingHandler {
       return pipeline
           .appender()
           .appendBatch(
-              () -> pipeline.keys().reloadEnvironment(environment).resolveMap(), batch, timeoutMs)
+              staleVersion ->
+                  pipeline.maps().reloadEnvironment(environment, staleVersion).resolveMap(),
+              batch,
+              timeoutMs)
           .thenApply(ack -> createAck(encoded.request(), ack.partition(), ack.position()));
     }
 

@@ -19,6 +19,7 @@ import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
+import dev.baton.node.PartitionMaps;
 import dev.baton.node.UsageCounters;
 import dev.baton.transport.http.CrossOrigin;
 import dev.baton.transport.http.GrpcResponses;
@@ -57,6 +58,7 @@ public final class IngestService {
     IngestEndpoint.Pipeline pipeline =
         new IngestEndpoint.Pipeline(
             keys,
+            new PartitionMaps(node),
             budget,
             encoders,
             new MappedAppender(new AppendWindows(log), loop),

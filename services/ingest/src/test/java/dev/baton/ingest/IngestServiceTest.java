@@ -27,6 +27,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeStatus;
+import dev.baton.node.PartitionMaps;
 import dev.baton.node.TestNodes;
 import dev.baton.node.UsageCounters;
 import java.io.ByteArrayInputStream;
@@ -313,6 +314,7 @@ class IngestServiceTest {
       IngestEndpoint.Pipeline pipeline =
           new IngestEndpoint.Pipeline(
               new KeyAuthenticator(node),
+              new PartitionMaps(node),
               new RequestMemoryPool(14 << 20),
               encoders,
               new MappedAppender(new AppendWindows(log), loop),

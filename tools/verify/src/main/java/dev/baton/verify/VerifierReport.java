@@ -11,6 +11,7 @@ import java.util.Map;
  *
  * @param unknownPromises those whose time bound may have been broken between two probes
  * @param evacuationCount how often a partition left a failed log cluster during the run
+ * @param resizeCount how often the run changed the width of one of its environments
  * @param ingestNodes what each ingest node did by itself, before retries through other nodes
  * @param violations the first few of each kind
  */
@@ -56,6 +57,10 @@ public record VerifierReport(
         text.append("      the time bound may have been broken between two probes\n");
       }
       found.forEach(violation -> text.append("      %s%n".formatted(violation)));
+    }
+    if (resizeCount > 0) {
+      text.append(
+          "      including %,d changes of an environment's partitions%n".formatted(resizeCount));
     }
     if (evacuationCount > 0) {
       text.append(

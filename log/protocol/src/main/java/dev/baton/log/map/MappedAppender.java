@@ -6,7 +6,7 @@ import dev.baton.log.Batch;
 import dev.baton.log.Position;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /**
  * Stores a batch in one partition, whichever versions of the map its senders hold.
@@ -29,15 +29,18 @@ public final class MappedAppender {
     this.loop = loop;
   }
 
-  /** {@code maps} returns the newest map that this node has of the batch's environment. */
+  /**
+   * {@code maps} gets the highest version that is known to be stale, and returns the newest map
+   * that this node has of the batch's environment.
+   */
   public CompletableFuture<Ack> appendBatch(
-      Supplier<PartitionMap> maps, Batch batch, long timeoutMs) {
-    return appendAbove(-1, maps, batch, loop.monotonicMs() + timeoutMs);
+      LongFunction<PartitionMap> maps, Batch batch, long timeoutMs) {
+    return appendAbove(PartitionMap.NO_VERSION, maps, batch, loop.monotonicMs() + timeoutMs);
   }
 
   private CompletableFuture<Ack> appendAbove(
-      long staleVersion, Supplier<PartitionMap> maps, Batch batch, long deadlineMs) {
-    PartitionMap map = maps.get();
+      long staleVersion, LongFunction<PartitionMap> maps, Batch batch, long deadlineMs) {
+    PartitionMap map = maps.apply(staleVersion);
     if (map.version() > staleVersion) {
       return findOrAppend(map, batch, deadlineMs)
           .exceptionallyCompose(failure ->

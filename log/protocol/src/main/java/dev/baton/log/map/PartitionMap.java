@@ -12,6 +12,9 @@ import java.util.stream.Stream;
  * @param formerMaps the earlier versions whose batches may still be resent
  */
 public record PartitionMap(long version, List<Integer> writePartitions, List<Former> formerMaps) {
+  /** Below every version. */
+  public static final long NO_VERSION = -1;
+
   /** The write partitions of one or more versions below {@code endVersion}. */
   public record Former(long endVersion, List<Integer> partitions) {}
 

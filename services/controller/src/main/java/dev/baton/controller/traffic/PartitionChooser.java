@@ -52,7 +52,7 @@ record PartitionChooser(ClusterSnapshot snapshot, List<FlowLoad> loads) {
                     .sum());
     while (chosen.size() < width) {
       Integer best = Collections.min(candidates, preference);
-      candidates.remove(best);
+      candidates.remove(/* element */ best);
       chosen.add(best);
       countUses(best, useCountsByNode);
     }

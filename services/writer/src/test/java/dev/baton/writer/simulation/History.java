@@ -87,7 +87,7 @@ final class History {
   void sendMappedBatch(
       MappedAppender appender, Supplier<PartitionMap> maps, Submission submission) {
     appender
-        .appendBatch(maps, submission.batch, TIMEOUT_MS)
+        .appendBatch(_ -> maps.get(), submission.batch, TIMEOUT_MS)
         .whenComplete((_, failure) -> checkFailure(failure))
         .thenAccept(ack -> {
           recordPartition(submission, ack.partition());

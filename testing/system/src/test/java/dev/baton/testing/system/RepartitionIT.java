@@ -60,7 +60,7 @@ class RepartitionIT {
     }
     switches.completeSwitch();
 
-    // These nodes miss the change, and resume with a stale map.
+    // These nodes miss the change, and resume with a stale map that no controller corrects.
     String queryNode = nodes.listRole(ClusterFile.QUERY).getLast();
     List<String> frozen =
         nodes.listZone(cluster.client().file().getNode(queryNode).zone()).stream()
@@ -71,13 +71,16 @@ class RepartitionIT {
         shop,
         5,
         ingestNodes.stream().filter(name -> !frozen.contains(name)).findFirst().orElseThrow());
+    load.beginOutage();
+    List<String> controllers = nodes.listRole(ClusterFile.CONTROLLER);
+    nodes.killNodes(controllers);
     nodes.resumeNodes(frozen);
     ApiClient queries =
         cluster.client().connectUrl(shop.getUrl(queryNode), shop.environment().queryKey());
     assertThat(countEvents(queries)).isEqualTo((long) acks.size() * BATCH_SIZE);
     resendBatches(shop, ingestNodes.stream().filter(frozen::contains).findFirst().orElseThrow());
 
-    load.beginOutage();
+    nodes.startNodes(controllers);
     nodes.killNodes(ingestNodes);
     nodes.startNodes(ingestNodes);
     load.endOutage();

@@ -158,6 +158,28 @@ class HistoryCheckTest {
   }
 
   @Test
+  void answerMayOmitAnAddedPartitionOnlyWhileItsEventsAreRecent() {
+    TestEnvironment widened = new TestEnvironment("test", List.of(0), "", "");
+    for (long second : List.of(10L, 12L)) {
+      answers.add(
+          new QueryAnswer(
+              "query-1",
+              second * SECOND_NS,
+              List.of(),
+              List.of(),
+              0,
+              0,
+              List.of(new Coverage(new LogPosition(0, 1, 0), 0))));
+    }
+    AnswerCheck.checkAnswers(
+        new EnvironmentHistory(widened, batches, answers),
+        Map.of(0, List.of(), 3, stored),
+        bounds,
+        violations);
+    assertThat(getKinds()).containsExactly(Kind.STALE_ANSWER);
+  }
+
+  @Test
   void allowsSixtySecondsDuringSwitch() {
     bounds.recordSwitch(6 * SECOND_NS);
     answers.addAll(List.of(createAnswer(3, 65), createAnswer(3, 66)));
