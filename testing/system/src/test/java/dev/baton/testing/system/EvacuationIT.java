@@ -29,6 +29,16 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class EvacuationIT {
   private static final String CONSUMER = "consumer";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Map<String, Object> TRIGGER =
+      Map.of(
+          "name",
+          "Orders",
+          "frequency",
+          1,
+          "query",
+          Map.of("calculations", List.of(Map.of("op", "COUNT")), "time_range", 3600),
+          "threshold",
+          Map.of("op", ">", "value", 9));
 
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
 
@@ -94,7 +104,12 @@ class EvacuationIT {
             .asInt();
     TestEnvironment environment = admin.createEnvironment("shop", List.of(partition));
     cluster.startConsumer(CONSUMER);
+    ApiClient rules = cluster.client().connectRole(ClusterFile.QUERY, environment.queryKey());
+    String triggerPath =
+        "/1/triggers/orders/" + rules.post("/1/triggers/orders", TRIGGER).required("id").asText();
+    waitForMatchedCount(rules, triggerPath, 0);
     sendEvent(environment, 1);
+    waitForMatchedCount(rules, triggerPath, 1);
     Path output = cluster.getConsumerOutput(CONSUMER);
     waitForLines(output, 1);
 
@@ -126,7 +141,7 @@ class EvacuationIT {
     waitForLines(output, 3);
     assertThat(Files.readAllLines(output).get(1)).contains("\"gap\":{\"first_sequence\":1,");
     nodes.waitUntilReady(nodes.listLogCluster("blue"));
-    nodes.waitUntilReady(nodes.listRole(ClusterFile.JOB));
+    waitForMatchedCount(rules, triggerPath, 2);
     Conditions.waitUntil(
         "every reader has crossed the gap",
         TIMEOUT,
@@ -173,5 +188,16 @@ class EvacuationIT {
                 .allMatch(
                     partition -> partition.required("log_cluster").asText().equals(logCluster)));
     cluster.logStep("every partition is on " + logCluster);
+  }
+
+  private static void waitForMatchedCount(ApiClient rules, String path, int expectedCount) {
+    Conditions.waitUntil(
+        "the trigger has counted " + expectedCount + " events",
+        TIMEOUT,
+        () -> {
+          JsonNode rule = Deadline.after(TIMEOUT).retryCall(() -> rules.get(path));
+          return rule.path("active").asBoolean()
+              && rule.path("matched_count").asInt() == expectedCount;
+        });
   }
 }
