@@ -9,16 +9,13 @@ import org.jspecify.annotations.Nullable;
  */
 enum ClusterFailure {
   /** The cluster is dead, cut off, frozen or full. */
-  NO_QUORUM("its servers accept appends in fewer than two zones", 300, 300, 5_000),
+  NO_QUORUM("its servers accept appends in fewer than two zones", 300, 300),
 
-  /**
-   * No failover explains why most partitions wait. A slow destination shows that this node is the
-   * cause.
-   */
-  SLOW("it does not confirm appends in time", 300, 1_500, 750),
+  /** No failover explains why most partitions wait. */
+  SLOW("it does not confirm appends in time", 300, 1_500),
 
   /** Some servers are down, and a partition has waited longer than any failover takes. */
-  NO_FAILOVER("it has not recovered from the loss of servers", 15_000, 1_500, 5_000);
+  NO_FAILOVER("it has not recovered from the loss of servers", 15_000, 1_500);
 
   private static final long SLOW_STALL_MS = 1_500;
   private static final long SLOW_PEER_STALL_MS = 1_000;
@@ -31,14 +28,10 @@ enum ClusterFailure {
   /** For how long this node must have had the evidence. */
   final long minDurationMs;
 
-  /** The time in which a destination must create a segment and confirm an append. */
-  final long maxTrialMs;
-
-  ClusterFailure(String reason, long minStallMs, long minDurationMs, long maxTrialMs) {
+  ClusterFailure(String reason, long minStallMs, long minDurationMs) {
     this.reason = reason;
     this.minStallMs = minStallMs;
     this.minDurationMs = minDurationMs;
-    this.maxTrialMs = maxTrialMs;
   }
 
   boolean matchesAvailability(@Nullable Availability availability) {

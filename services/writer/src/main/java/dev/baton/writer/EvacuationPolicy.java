@@ -23,6 +23,12 @@ final class EvacuationPolicy {
    */
   private static final long PREFERENCE_TIMEOUT_MS = 1_000;
 
+  /**
+   * A destination's trial may take this long, or half of the partition's stall. Otherwise this node
+   * may be the slow one.
+   */
+  private static final long FAST_TRIAL_MS = 750;
+
   private final SupervisorContext host;
   private final Map<String, ClusterFailureDetector> detectors = new TreeMap<>();
   private List<String> clustersWithoutQuorum = List.of();
@@ -99,7 +105,7 @@ final class EvacuationPolicy {
     }
     for (PartitionEvacuator evacuator : evacuators) {
       if (evacuator.canStartAttempt() && evacuator.measureStallMs() >= failure.minStallMs) {
-        chooseDestination(evacuator.partition(), failure, destinations)
+        chooseDestination(evacuator, failure, destinations)
             .ifPresent(destination -> evacuator.startAttempt(destination, failure.reason));
       }
     }
@@ -110,9 +116,10 @@ final class EvacuationPolicy {
    * evacuated, because an undersized cluster is fast once it is empty.
    */
   private Optional<String> chooseDestination(
-      int partition, ClusterFailure failure, List<String> destinations) {
+      PartitionEvacuator evacuator, ClusterFailure failure, List<String> destinations) {
+    long maxTrialMs = Math.max(FAST_TRIAL_MS, evacuator.measureStallMs() / 2);
     List<String> candidates = new ArrayList<>(destinations);
-    Departure departure = findRoute(partition).map(Route::departure).orElse(null);
+    Departure departure = findRoute(evacuator.partition()).map(Route::departure).orElse(null);
     if (departure != null
         && candidates.remove(departure.logCluster())
         && (failure != ClusterFailure.SLOW || departure.evacuationReason() == null)) {
@@ -121,7 +128,7 @@ final class EvacuationPolicy {
     for (String name : candidates) {
       ClusterFailureDetector detector = getDetector(name);
       ClusterProbe probe = detector.probe();
-      if (probe.hasPassedTrialWithin(failure.maxTrialMs) && detector.findFailure().isEmpty()) {
+      if (probe.hasPassedTrialWithin(maxTrialMs) && detector.findFailure().isEmpty()) {
         return Optional.of(name);
       }
       if (!probe.hasTrialResult() && probe.measureTrialMs() < PREFERENCE_TIMEOUT_MS) {

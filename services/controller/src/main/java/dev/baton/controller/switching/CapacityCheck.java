@@ -1,11 +1,13 @@
 package dev.baton.controller.switching;
 
+import dev.baton.common.Endpoint;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.logclient.protocol.CapacityTrial;
+import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.metadata.registry.Role;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 public record CapacityCheck(RpcClient rpc, FeatureGate features) {
   private static final String NAME = "capacity";
   private static final long TIMEOUT_MS = 5_000;
+  private static final long LIVENESS_TIMEOUT_MS = 1_000;
   private static final double FAILURE_RATIO = 0.5;
   private static final double WARNING_RATIO = 0.95;
 
@@ -34,7 +37,7 @@ public record CapacityCheck(RpcClient rpc, FeatureGate features) {
         snapshot.listNodes(Role.INGEST).stream()
             .filter(NodeObservation::isRunning)
             .map(node ->
-                rpc.call(node.info().rpcEndpoint(), CapacityTrial.METHOD, trial, TIMEOUT_MS)
+                runTrial(node.info().rpcEndpoint(), trial)
                     .handle((result, _) -> Optional.ofNullable(result)))
             .toList();
     List<CapacityTrial.Result> results =
@@ -55,5 +58,14 @@ public record CapacityCheck(RpcClient rpc, FeatureGate features) {
             : HealthCheck.Outcome.WARNING,
         detail,
         "Give the target more servers or faster disks, check its links to the ingest nodes, or move fewer partitions.");
+  }
+
+  /**
+   * An empty poll comes first, so that a frozen node does not delay the switch for the whole
+   * timeout.
+   */
+  private CompletableFuture<CapacityTrial.Result> runTrial(Endpoint node, CapacityTrial trial) {
+    return rpc.call(node, WriterMethods.TAIL, List.of(), LIVENESS_TIMEOUT_MS)
+        .thenCompose(_ -> rpc.call(node, CapacityTrial.METHOD, trial, TIMEOUT_MS));
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.controller.FakeCluster;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.logclient.protocol.CapacityTrial;
+import dev.baton.logclient.protocol.WriterMethods;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +64,11 @@ class PreflightTest {
             stores,
             cluster::takeSnapshot,
             new CapacityCheck(
-                FakeCluster.createRpcClient((_, _) -> reply), FeatureGate.ALL_ENABLED))
+                FakeCluster.createRpcClient((_, request) ->
+                    request instanceof CapacityTrial
+                        ? reply
+                        : WriterMethods.TAIL.replyCodec().encoder().apply(List.of())),
+                FeatureGate.ALL_ENABLED))
         .runChecks(PLAN);
   }
 }

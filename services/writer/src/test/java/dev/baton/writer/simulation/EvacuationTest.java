@@ -60,6 +60,23 @@ class EvacuationTest {
   }
 
   @Test
+  void partitionStaysIfTheOtherClusterIsEquallySlow() {
+    Scenario.runScript(scenario -> {
+      for (int round = 0; round < 20; round++) {
+        for (String logCluster : SimulatedCluster.LOG_CLUSTERS) {
+          scenario
+              .cluster
+              .ingestNames()
+              .forEach(node -> scenario.network.stallLink(logCluster, node, 1_800));
+        }
+        scenario.simulation.advanceTime(1_800);
+      }
+
+      assertThat(scenario.getRoute().segments()).map(Segment::logCluster).containsOnly("blue");
+    });
+  }
+
+  @Test
   void failoverThatNeverEndsCausesAnEvacuation() {
     Scenario.runScript(scenario -> {
       scenario.setFault("blue", Fault.FAILOVER);
