@@ -34,6 +34,9 @@ A new leader wrote and synced a snapshot before it accepted followers, who waite
 serialization in the election. The snapshot adds nothing to the log, so it is skipped. The limit for a synchronization now doubles after each failure,
 and is a minute for a member that joins a working leader.
 
+With each snapshot's fsync delayed by 2.5 s, the admin API answered 0.34 to 0.37 s after the leader was killed, in three runs on one machine.
+A controller on an empty disk was ready in 7 s.
+
 ## Wrong guesses
 
 - We expected a copy of a running controller's directory to be merely old. Its record can be newer than its log, so it counts as damaged.

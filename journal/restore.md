@@ -32,3 +32,9 @@ The image is asynchronous, or each commit would wait for query nodes. A node tha
 Random environment IDs have only 31 bits: 1,000 lost and 1,000 new ones collide with a probability of 0.05%. IDs instead never lie below the seconds since 2026, and
 a restore skips a million. A discarded log restarts at that number as its epoch, and at 2^22 times it as its sequence. The restore thus needs no replica's checkpoint,
 and no position is ever used twice. The price is that the reported gap is far larger than the number of lost events.
+
+## The order of starts
+
+At first the restore withheld the placements until the new segments existed. A query node deletes the `accept-data-loss` file of an unplaced
+replica, so one that started before the log servers would never have continued. We found that by reading; the system test now uses that order.
+Readers and writers now wait for the new log before they start.

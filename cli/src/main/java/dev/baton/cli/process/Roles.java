@@ -14,6 +14,7 @@ import dev.baton.common.Service;
 import dev.baton.controller.Bootstrap;
 import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
+import dev.baton.controller.restore.LogRestart;
 import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.zookeeper.MemberHistory;
 import dev.baton.controller.zookeeper.MetadataServer;
@@ -103,6 +104,9 @@ final class Roles {
           case JOB -> this::startJobNode;
         };
     registerNode.run();
+    if (node.self().role() != Role.CONTROLLER && node.self().role() != Role.LOG) {
+      LogRestart.awaitCompletion(node.cluster());
+    }
     startServices.run();
   }
 

@@ -32,6 +32,9 @@ public final class Bootstrap {
   private static final int SYSTEM_PARTITION_COUNT = 1;
   private static final long RETRY_INTERVAL_MS = 100;
 
+  /** Each failed attempt may leave an orphan segment. */
+  private static final long SEGMENT_RETRY_INTERVAL_MS = 2_000;
+
   /** Enough for the running nodes of an existing cluster to reach a new quorum. */
   private static final long OBJECTION_TIMEOUT_MS = 700;
 
@@ -41,6 +44,7 @@ public final class Bootstrap {
   private final ControlSettings settings;
   private final Optional<MetadataRestore> restore;
   private final long creationTimeMs = ThreadEventLoop.readMonotonicMs() + OBJECTION_TIMEOUT_MS;
+  private long retryIntervalMs = RETRY_INTERVAL_MS;
   private volatile String problem = "the metadata is being read";
 
   /** The controllers must have had a quorum. */
@@ -69,7 +73,7 @@ public final class Bootstrap {
           problem = String.valueOf(e.getMessage());
           LOG.info("The cluster cannot start yet: {}", problem);
         }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MS));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(retryIntervalMs));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -87,6 +91,7 @@ public final class Bootstrap {
     }
     if (LogRestart.isPending(metadata)) {
       requireLeadership("create the new log");
+      retryIntervalMs = SEGMENT_RETRY_INTERVAL_MS;
       LogRestart.createSegments(metadata, stores);
     }
     if (restore.isPresent()) {

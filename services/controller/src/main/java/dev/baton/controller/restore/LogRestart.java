@@ -1,6 +1,7 @@
 package dev.baton.controller.restore;
 
 import dev.baton.common.Futures;
+import dev.baton.common.Polling;
 import dev.baton.common.Versioned;
 import dev.baton.controller.ClockNumbers;
 import dev.baton.log.Checkpoint;
@@ -13,15 +14,14 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentStores;
-import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.TableCache;
 import dev.baton.metadata.client.MetadataImage;
-import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,15 +34,15 @@ import java.util.regex.Pattern;
  * replicas report what is between as a gap.
  */
 public final class LogRestart {
-  /** The routes to create. No node gets its placement before their segments exist. */
-  record Plan(List<Route> routes, List<Placement> placements) {}
+  /** The routes of the discarded log, which name each partition's log cluster and writer. */
+  record Plan(List<Route> routes) {}
 
   private static final Table<Plan> TABLE = new Table<>("log-restart", Plan.class, 0);
 
   /** The tables that describe the log or hold positions in it. */
   private static final Pattern LOG_TABLE_NAMES =
       Pattern.compile(
-          "routes|placements|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
+          "routes|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
 
   /** More events than a partition can take in one second. */
   private static final long SEQUENCES_PER_EPOCH = 1L << 22;
@@ -57,9 +57,7 @@ public final class LogRestart {
             .readTable(TABLE)
             .getOrDefault(
                 Tables.SINGLETON_KEY,
-                new Plan(
-                    List.copyOf(image.readTable(Tables.ROUTES).values()),
-                    List.copyOf(image.readTable(Tables.PLACEMENTS).values())));
+                new Plan(List.copyOf(image.readTable(Tables.ROUTES).values())));
     Map<Integer, Checkpoint> starts = new TreeMap<>();
     for (Route route : plan.routes()) {
       int epoch = ClockNumbers.computeNext(route.nextEpoch(), wallClockMs);
@@ -71,6 +69,16 @@ public final class LogRestart {
         .filterTables(LOG_TABLE_NAMES.asMatchPredicate().negate())
         .replaceTable(Tables.RETENTION, Map.of(Tables.SINGLETON_KEY, new Retention(starts)))
         .replaceTable(TABLE, Map.of(Tables.SINGLETON_KEY, plan));
+  }
+
+  /**
+   * Blocks until the cluster exists and no plan is pending. Readers and writers of the log start
+   * after it.
+   */
+  public static void awaitCompletion(ClusterAccess cluster) {
+    cluster.awaitSettings();
+    TableCache<Plan> plans = cluster.awaitTable(TABLE);
+    Polling.waitUntil(Long.MAX_VALUE / 2, () -> plans.getEntry(Tables.SINGLETON_KEY).isEmpty());
   }
 
   /** Blocks. */
@@ -98,13 +106,8 @@ public final class LogRestart {
                 List.of(Tables.ROUTES.put(route.partition(), route, Versioned.ABSENT))));
       }
     }
-    List<Change> changes = new ArrayList<>();
-    changes.add(TABLE.delete(Tables.SINGLETON_KEY, plan.version()));
-    plan.value()
-        .placements()
-        .forEach(placement ->
-            changes.add(Tables.PLACEMENTS.put(placement.partition(), placement, Versioned.ABSENT)));
-    Futures.awaitResult(metadata.commit(changes));
+    Futures.awaitResult(
+        metadata.commit(List.of(TABLE.delete(Tables.SINGLETON_KEY, plan.version()))));
   }
 
   /** Writes a segment with one heartbeat at {@code start}, which an ordinary takeover continues. */

@@ -120,6 +120,9 @@ class DisasterRecoveryIT {
             cluster.getDirectory().resolve("backup").toString());
     for (String command : commands) {
       cluster.logStep(command);
+      if (command.startsWith("baton local start")) {
+        startQueryNodesBeforeTheLog();
+      }
       String[] words = command.split(" ", -1);
       ProcessCluster.CommandResult result =
           cluster.runCommand(
@@ -128,6 +131,20 @@ class DisasterRecoveryIT {
                   .toArray(String[]::new));
       assertThat(result.exitCode()).as(result.output()).isZero();
     }
+  }
+
+  /**
+   * Nodes may start in any order, so the restore's instructions to the replicas must outlast the
+   * wait.
+   */
+  private void startQueryNodesBeforeTheLog() throws IOException {
+    NodeFaults nodes = cluster.nodes();
+    nodes.launchNodes(nodes.listRole(ClusterFile.QUERY));
+    nodes.launchNodes(nodes.listRole(ClusterFile.CONTROLLER));
+    Conditions.waitUntil(
+        "query-1 has metadata",
+        TIMEOUT,
+        () -> Files.exists(nodes.getDataDirectory("query-1").resolve("metadata-copy")));
   }
 
   private void waitForProblem(String name, String expected)
