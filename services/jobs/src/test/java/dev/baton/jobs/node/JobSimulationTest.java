@@ -112,14 +112,14 @@ class JobSimulationTest {
 
   @Test
   void staysExactWhileRangesMove() {
-    Simulation.runSeeds(
-        600,
-        simulation -> {
-          SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
-          cluster.groupPartitions = List.of(0);
-          new Scenario(simulation, cluster).runScenario();
-          checkSnapshots(simulation, cluster.log.listBatches(SimulatedJobCluster.SYSTEM_PARTITION));
-        });
+    Simulation.runSeeds(600, JobSimulationTest::runRangeMoveScenario);
+  }
+
+  private static void runRangeMoveScenario(Simulation simulation) {
+    SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
+    cluster.groupPartitions = List.of(0);
+    new Scenario(simulation, cluster).runScenario();
+    checkSnapshots(simulation, cluster.log.listBatches(SimulatedJobCluster.SYSTEM_PARTITION));
   }
 
   @Test
