@@ -54,7 +54,10 @@ final class UsageEndpoints {
 
   private LoadReport reportLoad(LoadRequest request) {
     if (request.throttles() != null) {
-      limits.replaceThrottles(request.throttles());
+      limits.replaceThrottles(
+          request.throttles().stream()
+              .filter(throttle -> agents.get(throttle.flow().partition()).getWriting().isPresent())
+              .toList());
     }
     List<FlowLoad> flows = new ArrayList<>();
     meter
