@@ -1,8 +1,8 @@
 /*
- * An environment that changes its partitions: MappedAppender, PartitionWriter and MapPruner.
+ * An environment that changes its partitions: MappedAppender, AppendEndpoint and MapPruner.
  *
  * Version v of the map assigns one batch to owner[v]. Senders repeat that batch, each time with any
- * map that was ever published. A writer may fail at any time, and lose any suffix of what it has not
+ * map that was ever published. A writer may fail at any time, and lose whatever it has not
  * confirmed. Its confirmed state stays behind as a deposed writer that still answers lookups.
  */
 #ifndef VERSION_COUNT
@@ -12,6 +12,8 @@
 #define SENDER_COUNT 2
 #endif
 #define PARTITION_COUNT 3
+#define NONE 255
+#define senderIndex (_pid - PARTITION_COUNT - 1)
 
 /* What a writer has accepted, confirmed, or left behind. A fence refuses all lower versions. */
 typedef Prefix {
@@ -19,8 +21,8 @@ typedef Prefix {
   byte fence
 }
 Prefix accepted[PARTITION_COUNT], confirmed[PARTITION_COUNT], deposed[PARTITION_COUNT];
-/* The fence that precedes an unconfirmed batch in the log. */
-byte fenceBeforeBatch[PARTITION_COUNT];
+/* The writer that will answer a sender's lookup once its fence is confirmed, or NONE. */
+byte askedWriter[SENDER_COUNT] = NONE;
 
 byte owner[VERSION_COUNT];
 byte latestVersion;
@@ -32,10 +34,10 @@ bool isExpired;
 #define storedCount (confirmed[0].hasBatch + confirmed[1].hasBatch + confirmed[2].hasBatch)
 #define isBatchPending(p) (accepted[p].hasBatch && !confirmed[p].hasBatch)
 
-#ifdef BROKEN_FENCE_OVERTAKES_BATCH
-#define confirmableFence(p) accepted[p].fence
+#ifdef BROKEN_IGNORE_UNCONFIRMED_BATCH
+#define lacksBatch(p) (!confirmed[p].hasBatch)
 #else
-#define confirmableFence(p) (isBatchPending(p) -> fenceBeforeBatch[p] : accepted[p].fence)
+#define lacksBatch(p) (!accepted[p].hasBatch)
 #endif
 
 #ifdef BROKEN_ANSWER_BEFORE_CONFIRMATION
@@ -73,12 +75,11 @@ active [PARTITION_COUNT] proctype writer() {
 end:
   do
   :: d_step {
-    confirmed[_pid].fence < confirmableFence(_pid) -> confirmed[_pid].fence++
+    confirmed[_pid].fence < accepted[_pid].fence -> confirmed[_pid].fence++
   }
   :: d_step {
-    isBatchPending(_pid) && confirmed[_pid].fence >= fenceBeforeBatch[_pid] ->
+    isBatchPending(_pid) ->
     confirmed[_pid].hasBatch = true;
-    fenceBeforeBatch[_pid] = 0;
     assert(storedCount == 1); /* NoDuplicate */
     checkStaleMapIsDetected(_pid)
   }
@@ -90,7 +91,10 @@ end:
 #endif
     accepted[_pid].hasBatch = confirmed[_pid].hasBatch;
     accepted[_pid].fence = confirmed[_pid].fence;
-    fenceBeforeBatch[_pid] = 0
+    for (index : 0 .. SENDER_COUNT - 1) {
+      askedWriter[index] = (askedWriter[index] == _pid -> NONE : askedWriter[index])
+    }
+    index = 0
   }
   od
 }
@@ -137,22 +141,24 @@ end:
   }
   :: d_step { isSending && asked < version && owner[asked] == owner[version] -> asked++ }
   :: d_step {
-    isSending && owner[asked] != owner[version] -> raiseFence(owner[asked], version)
+    isSending && owner[asked] != owner[version] && lacksBatch(owner[asked]) ->
+    raiseFence(owner[asked], version);
+    askedWriter[senderIndex] = owner[asked]
   }
   :: d_step { /* A former owner, or its deposed writer, answers that it lacks the batch. */
     isSending && owner[asked] != owner[version] &&
-      ((isFenced(owner[asked], version) && !confirmed[owner[asked]].hasBatch) ||
+      ((askedWriter[senderIndex] != NONE && isFenced(owner[asked], version)) ||
        (deposed[owner[asked]].fence >= version && !deposed[owner[asked]].hasBatch)) ->
+    askedWriter[senderIndex] = NONE;
     asked++
   }
   :: d_step {
     isSending && asked == version && !isExpired &&
       !accepted[owner[version]].hasBatch && acceptsVersion(owner[version], version) ->
-    accepted[owner[version]].hasBatch = true;
-    fenceBeforeBatch[owner[version]] = accepted[owner[version]].fence
+    accepted[owner[version]].hasBatch = true
   }
   :: d_step { /* An ack, a refusal, a timeout or a crash. */
-    isSending -> isSending = false; version = 0; asked = 0
+    isSending -> isSending = false; version = 0; asked = 0; askedWriter[senderIndex] = NONE
   }
   od
 }

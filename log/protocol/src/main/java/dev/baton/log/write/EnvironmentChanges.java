@@ -5,28 +5,22 @@ import dev.baton.common.FeatureGate;
 import dev.baton.log.Batch;
 import dev.baton.log.format.EnvironmentEntry;
 import dev.baton.log.state.EnvironmentTable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 
 /**
  * The changes of a writer to its partition's {@link EnvironmentTable}, which run ahead of the
  * confirmed table. Confined to the writer's loop.
  */
 final class EnvironmentChanges {
-  /** It is logged once the partition has {@code minBatchCount} batches: all accepted before it. */
-  private record Fence(int environmentId, long mapVersion, long minBatchCount) {}
-
   private final FeatureGate features;
   private final EnvironmentTable confirmed;
   private final Map<Integer, EnvironmentEntry> assembledEntries = new HashMap<>();
   private final Map<Integer, EnvironmentEntry> unloggedEntries = new LinkedHashMap<>();
-  private final Map<Integer, Long> acceptedVersions = new HashMap<>();
-  private final Queue<Fence> unloggedFences = new ArrayDeque<>();
+
   private boolean isCounting;
 
   EnvironmentChanges(FeatureGate features, EnvironmentTable confirmed) {
@@ -38,19 +32,20 @@ final class EnvironmentChanges {
 
   /** Returns the environment's fence, which may be unconfirmed. */
   long getMapVersion(int environmentId) {
-    Long accepted = acceptedVersions.get(environmentId);
-    return accepted != null ? accepted : confirmed.getEntry(environmentId).mapVersion();
+    return getEntry(environmentId).mapVersion();
   }
 
-  void raiseFence(int environmentId, long mapVersion, long minBatchCount) {
-    if (mapVersion > getMapVersion(environmentId)) {
-      acceptedVersions.put(environmentId, mapVersion);
-      unloggedFences.add(new Fence(environmentId, mapVersion, minBatchCount));
+  void raiseFence(int environmentId, long mapVersion, long batchCount) {
+    EnvironmentEntry entry = getEntry(environmentId);
+    if (mapVersion > entry.mapVersion()) {
+      putEntry(
+          new EnvironmentEntry(
+              environmentId, batchCount, mapVersion, entry.eventCount(), entry.byteCount()));
     }
   }
 
-  boolean hasUnloggedFence() {
-    return !unloggedFences.isEmpty();
+  boolean hasUnloggedEntry() {
+    return !unloggedEntries.isEmpty();
   }
 
   /** Counts {@code batch}, with which the partition has {@code batchCount} batches. */
@@ -68,19 +63,8 @@ final class EnvironmentChanges {
     }
   }
 
-  /** Returns the entries of the record with which the partition has {@code batchCount} batches. */
-  List<EnvironmentEntry> takeEntries(long batchCount, List<EnvironmentEntry> snapshotSlice) {
-    while (hasUnloggedFence() && unloggedFences.element().minBatchCount() <= batchCount) {
-      Fence fence = unloggedFences.remove();
-      EnvironmentEntry entry = getEntry(fence.environmentId());
-      putEntry(
-          new EnvironmentEntry(
-              entry.environmentId(),
-              batchCount,
-              fence.mapVersion(),
-              entry.eventCount(),
-              entry.byteCount()));
-    }
+  /** Returns the entries of the next record. */
+  List<EnvironmentEntry> takeEntries(List<EnvironmentEntry> snapshotSlice) {
     List<EnvironmentEntry> entries = new ArrayList<>(unloggedEntries.values());
     entries.addAll(snapshotSlice);
     unloggedEntries.clear();

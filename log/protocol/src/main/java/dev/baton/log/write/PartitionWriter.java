@@ -150,7 +150,7 @@ public final class PartitionWriter {
 
   /**
    * Raises {@link #getMapVersion} to at least {@code mapVersion} at once. Completes when that is
-   * durable, as are all batches that were accepted before it.
+   * durable.
    */
   public CompletableFuture<Void> raiseFence(int environmentId, long mapVersion) {
     if (phase == Phase.STOPPED) {

@@ -67,14 +67,13 @@ final class RecordAssembler {
     return environments.getMapVersion(environmentId);
   }
 
-  /** Logs the fence after all batches that have been added. */
   void raiseFence(int environmentId, long mapVersion) {
-    environments.raiseFence(environmentId, mapVersion, batchCount + queue.size());
+    environments.raiseFence(environmentId, mapVersion, batchCount);
   }
 
   /** Returns the monotonic time at which the next record is due. */
   long nextRecordMs() {
-    if (queue.isEmpty() && !environments.hasUnloggedFence()) {
+    if (queue.isEmpty() && !environments.hasUnloggedEntry()) {
       // Heartbeats are aligned, so that those of all idle partitions share one burst.
       long heartbeatMs = (lastRecordMs / HEARTBEAT_INTERVAL_MS + 1) * HEARTBEAT_INTERVAL_MS;
       return Math.min(heartbeatMs, snapshots.nextSliceMs());
@@ -102,10 +101,7 @@ final class RecordAssembler {
     }
     SnapshotSchedule.Slice slice = snapshots.takeSlice(loop.monotonicMs());
     return new LogRecord.Group(
-        createStamp(),
-        batches,
-        slice.runs(),
-        environments.takeEntries(batchCount, slice.environments()));
+        createStamp(), batches, slice.runs(), environments.takeEntries(slice.environments()));
   }
 
   private LogRecord.Fragment takeFragment(Batch batch) {
@@ -128,7 +124,7 @@ final class RecordAssembler {
         part,
         start,
         payloadLength,
-        end == payloadLength ? environments.takeEntries(batchCount, List.of()) : List.of());
+        end == payloadLength ? environments.takeEntries(List.of()) : List.of());
   }
 
   private Batch takeBatch() {
