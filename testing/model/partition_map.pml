@@ -117,7 +117,8 @@ end:
   }
   :: d_step { oldestVersion < latestVersion -> raiseFence(owner[oldestVersion], latestVersion) }
   :: d_step { /* One deduplication window after its fence, a version leaves the map. */
-    oldestVersion < latestVersion && isPrunable(oldestVersion) ->
+    oldestVersion < latestVersion && isPrunable(oldestVersion) &&
+      !isBatchPending(owner[oldestVersion]) -> /* A window of log time drains the queue. */
     isExpired = isExpired || confirmed[owner[oldestVersion]].hasBatch;
     oldestVersion++
   }
