@@ -155,6 +155,12 @@ void runScenario(
   Map<Integer, Integer> heavyStatuses = new ConcurrentSkipListMap<>();
   Map<Integer, Integer> smallStatuses = new ConcurrentSkipListMap<>();
   double[] latenciesMs = new double[seconds * 1000 / PROBE_INTERVAL_MS];
+  // Another tenant would not share the heavy one's connections and selector thread.
+  ClusterClient smallClient = ClusterClient.openCluster(cluster.file(), cluster.caCertificate());
+  List<ApiClient> smallNodes =
+      cluster.file().getUrls(ClusterFile.QUERY).stream()
+          .map(url -> smallClient.connectUrl(url, small.queryKey()))
+          .toList();
   isLoadRunning = true;
   try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
     IntStream.range(0, clientCount)
@@ -172,19 +178,26 @@ void runScenario(
       TimeUnit.NANOSECONDS.sleep(dueNs - System.nanoTime());
       threads.execute(() -> {
         countStatus(
-            () -> checkCount(connectNode(small, probe).post(QUERY_PATH, Map.of())), smallStatuses);
+            () -> checkCount(smallNodes.get(probe % smallNodes.size()).post(QUERY_PATH, Map.of())),
+            smallStatuses);
         latenciesMs[probe] = (System.nanoTime() - dueNs) / 1e6;
       });
     }
     isLoadRunning = false;
   }
+  int slowestProbe =
+      IntStream.range(0, latenciesMs.length)
+          .boxed()
+          .max(Comparator.comparingDouble(probe -> latenciesMs[probe]))
+          .orElseThrow();
   Arrays.sort(latenciesMs);
   System.out.printf(
-      "%s: small p50 %.0f, p99 %.0f, max %.0f ms, statuses %s; heavy statuses %s%n",
+      "%s: small p50 %.0f, p99 %.0f, max %.0f ms (sent at %d ms), statuses %s; heavy statuses %s%n",
       name,
       latenciesMs[latenciesMs.length / 2],
       latenciesMs[latenciesMs.length * 99 / 100],
       latenciesMs[latenciesMs.length - 1],
+      slowestProbe * PROBE_INTERVAL_MS,
       smallStatuses,
       heavyStatuses);
 }

@@ -61,21 +61,33 @@ public final class LocalJvmOptions {
             "-Xms" + heapMb / 2 + "m",
             "-XX:ActiveProcessorCount=" + Math.min(maxCoreCount, coreCount)),
         computesOnEvents && coreCount >= MIN_CORES_FOR_OPTIMIZER
-            ? selectForHeavyLoad(heapMb)
+            ? selectForHeavyLoad(node.role(), heapMb)
             : LIGHT_LOAD_OPTIONS);
   }
 
   /**
    * For a JVM that computes on each event. It keeps G1, whose pauses stay short with a full heap.
    */
-  private static List<String> selectForHeavyLoad(long heapMb) {
-    return List.of(
-        // A smaller region would make each large log record start a marking cycle.
-        "-XX:G1HeapRegionSize=8m",
-        "-XX:ParallelGCThreads=3",
-        // Most of a replica's unflushed blocks then die before a collection copies them.
-        "-Xmn" + heapMb * 2 / 5 + "m",
-        readMemoryMb() >= REFERENCE_MEMORY_MB ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+  private static List<String> selectForHeavyLoad(Role role, long heapMb) {
+    Stream<String> common =
+        Stream.of(
+            // A smaller region would make each large log record start a marking cycle.
+            "-XX:G1HeapRegionSize=8m",
+            "-XX:ParallelGCThreads=3",
+            readMemoryMb() >= REFERENCE_MEMORY_MB ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+    // In a large young generation, most batches die before a collection copies them.
+    long maxYoungMb = heapMb * 2 / 5;
+    // Growing the heap, or copying large queries' state, would pause every tenant for a second; see
+    // journal/query-isolation.md.
+    Stream<String> sizes =
+        role == Role.QUERY
+            ? Stream.of(
+                "-Xms" + heapMb + "m",
+                "-XX:NewSize=" + heapMb / 20 + "m",
+                "-XX:MaxNewSize=" + maxYoungMb + "m",
+                "-XX:MaxGCPauseMillis=50")
+            : Stream.of("-Xmn" + maxYoungMb + "m");
+    return Stream.concat(common, sizes).toList();
   }
 
   private static long readMemoryMb() {

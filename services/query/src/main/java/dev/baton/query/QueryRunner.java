@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -64,11 +65,12 @@ record QueryRunner(
 
     Coordinator.Query pass = query;
     while (true) {
+      long queryId = ThreadLocalRandom.current().nextLong();
       try (QueryMemoryPool.Reservation memory =
           memoryPool.openReservation(
-              query.environmentId(), pass.operation().describeMemoryRemedy())) {
+              query.environmentId(), queryId, pass.operation().describeMemoryRemedy())) {
         CompletableFuture<List<ShardReply>> replies =
-            coordinator.fetchReplies(pass, startMs, memory);
+            coordinator.fetchReplies(queryId, pass, startMs, memory);
         cancellation.thenAccept(replies::completeExceptionally);
         MergeTask merge = new MergeTask(pass.operation(), Futures.awaitResult(replies), memory);
         Consumer<BooleanSupplier> runSteps =

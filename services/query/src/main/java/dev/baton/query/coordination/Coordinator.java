@@ -57,9 +57,9 @@ public final class Coordinator {
    * {@code startMs}. If the caller completes the result, the scans are cancelled.
    */
   public CompletableFuture<List<ShardReply>> fetchReplies(
-      Query query, long startMs, MemoryMeter memory) {
+      long queryId, Query query, long startMs, MemoryMeter memory) {
     return new ScatterGather(
-            query, startMs, memory, loop, directory, slowHedgePermits, hedgeCounter)
+            queryId, query, startMs, memory, loop, directory, slowHedgePermits, hedgeCounter)
         .start();
   }
 }

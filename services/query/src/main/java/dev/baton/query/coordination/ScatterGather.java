@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,7 @@ final class ScatterGather {
   private static final long PROBE_INTERVAL_MS = 100;
   private static final long SLOW_CALL_MS = 1500;
 
-  private final long queryId = ThreadLocalRandom.current().nextLong();
+  private final long queryId;
   private final Coordinator.Query query;
   private final MemoryMeter memory;
   private final EventLoop loop;
@@ -63,6 +62,7 @@ final class ScatterGather {
   private final List<HedgedCall> calls = new ArrayList<>();
 
   ScatterGather(
+      long queryId,
       Coordinator.Query query,
       long startMs,
       MemoryMeter memory,
@@ -70,6 +70,7 @@ final class ScatterGather {
       ReplicaDirectory directory,
       Semaphore slowHedgePermits,
       Counter hedgeCounter) {
+    this.queryId = queryId;
     this.query = query;
     this.memory = memory;
     this.loop = loop;

@@ -71,7 +71,7 @@ public final class ShardExecutor {
 
   private QueryMemoryPool.Reservation openReservation(ShardRequest request) {
     return memory.openReservation(
-        request.environmentId(), request.operation().describeMemoryRemedy());
+        request.environmentId(), request.queryId(), request.operation().describeMemoryRemedy());
   }
 
   private CompletableFuture<ShardReply> runScan(ShardRequest request, MemoryMeter reservation) {

@@ -4,6 +4,9 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.UnavailableException;
 import dev.baton.scan.MemoryMeter;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Bounds the heap of one query, of one environment's queries, and of all queries. Thread-safe. */
 public final class QueryMemoryPool {
@@ -18,6 +21,7 @@ public final class QueryMemoryPool {
   private final long maxQueryBytes;
   private final long maxTotalBytes;
   private final FairShare shares;
+  private final Map<Long, Long> bytesByQueryId = new ConcurrentHashMap<>();
 
   public QueryMemoryPool(long maxQueryBytes, long maxTotalBytes) {
     this.maxQueryBytes = maxQueryBytes;
@@ -30,9 +34,17 @@ public final class QueryMemoryPool {
     return new QueryMemoryPool(Math.min(1 << 30, poolBytes * 5 / 6), poolBytes);
   }
 
-  /** {@code advice} tells the user how to stay within the limit of one query. */
+  /**
+   * Opens one of the reservations of {@code queryId}, which a node may both coordinate and scan.
+   * {@code advice} tells the user how to stay within the limit of one query.
+   */
+  public Reservation openReservation(int environmentId, long queryId, String advice) {
+    return new Reservation(environmentId, queryId, advice);
+  }
+
+  /** Opens a reservation that is related to no other. */
   public Reservation openReservation(int environmentId, String advice) {
-    return new Reservation(environmentId, advice);
+    return openReservation(environmentId, ThreadLocalRandom.current().nextLong(), advice);
   }
 
   public long getReservedBytes() {
@@ -42,11 +54,13 @@ public final class QueryMemoryPool {
   /** The share of one query. */
   public final class Reservation implements MemoryMeter, AutoCloseable {
     private final int environmentId;
+    private final long queryId;
     private final String advice;
     private long queryBytes;
     private boolean isClosed;
 
-    private Reservation(int environmentId, String advice) {
+    private Reservation(int environmentId, long queryId, String advice) {
+      this.queryId = queryId;
       this.environmentId = environmentId;
       this.advice = advice;
     }
@@ -55,18 +69,31 @@ public final class QueryMemoryPool {
     public synchronized void addBytes(long bytes) {
       if (bytes > 0) {
         acquireBytes(bytes);
+        countBytes(bytes);
       } else if (!isClosed) {
         shares.release(environmentId, -bytes);
+        countBytes(bytes);
       }
-      queryBytes += bytes;
     }
 
     /** Releases everything, and refuses later additions, such as those of a hedge's loser. */
     @Override
     public synchronized void close() {
-      if (!isClosed) {
-        shares.release(environmentId, queryBytes);
-        isClosed = true;
+      addBytes(-queryBytes);
+      isClosed = true;
+    }
+
+    private void countBytes(long bytes) {
+      queryBytes += bytes;
+      bytesByQueryId.merge(queryId, bytes, Long::sum);
+      bytesByQueryId.remove(queryId, 0L);
+    }
+
+    private void checkQueryLimit(long bytes) {
+      if (bytes > maxQueryBytes) {
+        throw new InvalidInputException(
+            "the query exceeds its memory limit of %d MiB; %s"
+                .formatted(maxQueryBytes >> 20, advice));
       }
     }
 
@@ -74,17 +101,15 @@ public final class QueryMemoryPool {
       if (isClosed) {
         throw new UnavailableException("the query has ended");
       }
-      if (queryBytes + bytes > maxQueryBytes) {
-        throw new InvalidInputException(
-            "the query exceeds its memory limit of %d MiB; %s"
-                .formatted(maxQueryBytes >> 20, advice));
-      }
+      checkQueryLimit(queryBytes + bytes);
       int maxRatio =
           queryBytes + bytes <= SMALL_QUERY_BYTES ? SMALL_QUERY_SHARE_RATIO : MAX_SHARE_RATIO;
       if (!shares.tryAcquire(environmentId, bytes, maxRatio)) {
+        // A retry cannot help a query whose own parts fill the share.
+        checkQueryLimit(bytesByQueryId.getOrDefault(queryId, 0L) + bytes);
         throw new UnavailableException(
-            "the environment's concurrent queries use its share of the node's %d MiB of query memory"
-                .formatted(maxTotalBytes >> 20));
+            "the environment's queries use its share of the node's %d MiB of query memory; retry, or %s"
+                .formatted(maxTotalBytes >> 20, advice));
       }
     }
   }

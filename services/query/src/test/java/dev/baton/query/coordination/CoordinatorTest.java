@@ -147,6 +147,7 @@ final class CoordinatorTest {
   private CompletableFuture<List<ShardReply>> runQuery(boolean allowStale, long durationMs) {
     CompletableFuture<List<ShardReply>> answer =
         coordinator.fetchReplies(
+            1,
             new Coordinator.Query(
                 1,
                 PARTITIONS,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,16 @@ final class QueryMemoryPoolTest {
       other.addBytes(80 * MIB);
     }
     assertThat(pool.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void queryWhoseOwnPartsFillTheShareIsNotRetryable() {
+    pool.openReservation(1, 7, "").addBytes(500 * MIB);
+
+    assertThatThrownBy(() -> pool.openReservation(1, 7, "").addBytes(500 * MIB))
+        .isInstanceOf(InvalidInputException.class);
+    assertThatThrownBy(() -> pool.openReservation(1, 8, "").addBytes(500 * MIB))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
