@@ -107,10 +107,14 @@ public final class SimulatedMetadata {
       if (!isLoaded) {
         cache.applyChange(key, entry.orElse(null));
       } else if (!process.isCrashed()) {
-        network.sendMessage(
-            WATCH_HOST,
-            process.name(),
-            () -> process.execute(() -> cache.applyChange(key, entry.orElse(null))));
+        boolean isDelivered =
+            network.sendMessage(
+                WATCH_HOST,
+                process.name(),
+                () -> process.execute(() -> cache.applyChange(key, entry.orElse(null))));
+        if (isDelivered) {
+          return;
+        }
         process.schedule(
             WATCH_RETRY_MS,
             () -> {

@@ -73,14 +73,15 @@ public final class SimulatedNetwork {
     cutLinks.clear();
   }
 
-  /** Runs {@code delivery} after a delay, unless the message is lost. */
-  public void sendMessage(String source, String target, Runnable delivery) {
-    sendMessage(source, target, 0, delivery);
+  /** Runs {@code delivery} after a delay, unless the message is lost. Returns false if it is. */
+  public boolean sendMessage(String source, String target, Runnable delivery) {
+    return sendMessage(source, target, 0, delivery);
   }
 
-  private void sendMessage(String source, String target, int payloadBytes, Runnable delivery) {
+  private boolean sendMessage(String source, String target, int payloadBytes, Runnable delivery) {
     Link link = new Link(source, target);
-    if (!cutLinks.contains(link) && !simulation.drawBoolean(faultRate)) {
+    boolean isDelivered = !cutLinks.contains(link) && !simulation.drawBoolean(faultRate);
+    if (isDelivered) {
       long delayMs =
           1 + simulation.random().nextLong(simulation.drawBoolean(faultRate) ? MAX_STALL_MS : 3);
       long departureMs = simulation.nowMs();
@@ -92,6 +93,7 @@ public final class SimulatedNetwork {
       simulation.schedule(arrivalMs - simulation.nowMs(), delivery);
     }
     sendListener.accept(source);
+    return isDelivered;
   }
 
   /**
