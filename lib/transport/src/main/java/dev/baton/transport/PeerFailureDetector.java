@@ -33,6 +33,7 @@ public final class PeerFailureDetector {
     final long[] roundTripsMs = new long[SAMPLE_COUNT];
     long replyCount;
     long medianRoundTripMs;
+    long latestRoundTripMs;
     OptionalLong silenceStartMs = OptionalLong.empty();
   }
 
@@ -58,6 +59,7 @@ public final class PeerFailureDetector {
     Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
     peer.silenceStartMs = OptionalLong.empty();
     peer.roundTripsMs[(int) (peer.replyCount++ % SAMPLE_COUNT)] = roundTripMs;
+    peer.latestRoundTripMs = roundTripMs;
     long[] sorted = peer.roundTripsMs.clone();
     Arrays.sort(sorted);
     peer.medianRoundTripMs = sorted[SAMPLE_COUNT / 2];
@@ -82,6 +84,13 @@ public final class PeerFailureDetector {
       return State.SUSPECTED;
     }
     return measureDelayMs(name) >= slowRoundTripMs ? State.SLOW : State.ALIVE;
+  }
+
+  /** Returns whether the latest reply was slow, or the next one is. */
+  public boolean isLate(String name) {
+    Peer peer = peers.get(name);
+    return peer != null
+        && Math.max(peer.latestRoundTripMs, measureSilenceMs(name)) >= slowRoundTripMs;
   }
 
   public long measureSilenceMs(String name) {

@@ -70,6 +70,15 @@ final class FailureEvidence {
     peersByZone = zones.isEmpty() ? nodeNames.stream().map(List::of).toList() : zones.values();
   }
 
+  /** Returns whether every peer in a third zone answers. */
+  boolean hearsAllZonesExcept(String zone) {
+    return peersByZone.size() > 1
+        && peersByZone.stream()
+            .flatMap(List::stream)
+            .allMatch(
+                peer -> peers().getState(peer).isResponsive() || host.getZone(peer).equals(zone));
+  }
+
   /** Returns for how long the tick counts against a log cluster: less under overload. */
   long recordTick() {
     appendDurationsMs.clear();

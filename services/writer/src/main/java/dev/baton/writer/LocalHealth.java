@@ -34,7 +34,7 @@ final class LocalHealth {
   /** This node, or every zone, is slow. Takeovers would add to the load. */
   record Overloaded(long extraTimeoutMs) implements State {}
 
-  /** No zone answers. */
+  /** No zone answers promptly, so the fault is probably this node's. */
   record Isolated(long extraTimeoutMs) implements State {}
 
   private final FailoverTimeouts timeouts;
@@ -81,29 +81,21 @@ final class LocalHealth {
       resumingEndMs =
           Math.max(resumingEndMs, pauseEndMs + Math.min(elapsedMs / 3, MAX_RESUMING_MS));
     }
-    long silenceMs = measureSilenceOfAllZones(peersByZone);
+    List<String> names = peersByZone.stream().flatMap(List::stream).toList();
     long extraTimeoutMs = computeExtraTimeoutMs(peersByZone);
     if (runningMsAtLastTick < resumingEndMs) {
       state = new Resuming(runningMsAtLastTick - pauseEndMs);
-    } else if (silenceMs >= timeouts.slowMs()) {
+    } else if (peersByZone.size() > 1 && names.stream().allMatch(peers::isLate)) {
       state = new Isolated(extraTimeoutMs);
-      if (silenceMs >= timeouts.silenceMs() + extraTimeoutMs) {
+      if (names.stream()
+          .allMatch(
+              name -> peers.measureSilenceMs(name) >= timeouts.silenceMs() + extraTimeoutMs)) {
         // Links return one by one, and the first must not turn the others' silence into evidence.
-        peersByZone.forEach(zone -> zone.forEach(peers::forgetReplies));
+        names.forEach(peers::forgetReplies);
       }
     } else {
       state = extraTimeoutMs > 0 ? new Overloaded(extraTimeoutMs) : new Healthy();
     }
-  }
-
-  private long measureSilenceOfAllZones(Collection<List<String>> peersByZone) {
-    return peersByZone.size() < 2
-        ? 0
-        : peersByZone.stream()
-            .flatMap(List::stream)
-            .mapToLong(peers::measureSilenceMs)
-            .min()
-            .orElse(0);
   }
 
   private long computeExtraTimeoutMs(Collection<List<String>> peersByZone) {

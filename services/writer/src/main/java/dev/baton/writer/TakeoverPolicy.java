@@ -1,6 +1,7 @@
 package dev.baton.writer;
 
 import dev.baton.transport.PeerFailureDetector;
+import java.util.List;
 
 /**
  * Decides whether a writer has failed, as a pure function of the evidence. A delay counts only if
@@ -65,10 +66,19 @@ final class TakeoverPolicy {
 
   /**
    * Returns whether a standby may act on a failure that it has known, with the metadata reachable,
-   * for {@code failedMs}. Competing with a live earlier standby would slow both.
+   * for {@code failedMs}. Competing with a live earlier standby would slow both. One that is silent
+   * too suggests that this node's links have failed, unless the log confirms the failure.
    */
-  static boolean isTakeoverDue(FailoverTimeouts timeouts, long earlierStandbyCount, long failedMs) {
-    return failedMs >= earlierStandbyCount * timeouts.maxWaitMs();
+  static boolean isTakeoverDue(
+      FailoverTimeouts timeouts,
+      Symptom symptom,
+      List<PeerFailureDetector.State> earlierStandbys,
+      long failedMs) {
+    long silentStandbyMs = symptom == Symptom.UNHEARD ? 0 : timeouts.recoveryMs();
+    return failedMs
+        >= earlierStandbys.stream()
+            .mapToLong(state -> state.isResponsive() ? timeouts.maxWaitMs() : silentStandbyMs)
+            .sum();
   }
 
   /** Returns whether the node at {@code index} in the placement may create the first epoch. */
@@ -78,9 +88,11 @@ final class TakeoverPolicy {
 
   private static Verdict weighEvidence(
       FailoverTimeouts timeouts, WriterEvidence writer, LocalEvidence local) {
-    long extraMs = local.health().extraTimeoutMs();
-    if (writer.demotedMs() >= timeouts.moveDeadlineMs() + extraMs
-        && !(local.health() instanceof LocalHealth.Isolated)) {
+    long extraMs =
+        local.health() instanceof LocalHealth.Isolated
+            ? timeouts.maxWaitMs() - timeouts.silenceMs()
+            : local.health().extraTimeoutMs();
+    if (writer.demotedMs() >= timeouts.moveDeadlineMs() + extraMs) {
       return new Verdict(Symptom.DEMOTED, true);
     }
     if (writer.nodeState() == PeerFailureDetector.State.SUSPECTED && !writer.isRival()) {
@@ -88,13 +100,14 @@ final class TakeoverPolicy {
           Math.max(timeouts.silenceMs() + extraMs, OUTLIER_FACTOR * local.metadataRoundTripMs());
       return new Verdict(
           Symptom.SILENT,
-          writer.silenceMs() >= timeoutMs && !explainsSilence(timeouts, local.health(), writer));
+          writer.silenceMs() >= timeoutMs && !isSilentSincePause(timeouts, local.health(), writer));
     }
     if (!writer.nodeState().isResponsive()) {
       return writer.silenceMs() < timeouts.slowMs()
           ? Verdict.WORKING
           : new Verdict(
-              Symptom.UNHEARD, writer.unchangedLogMs() >= timeouts.noAppendMs() + extraMs);
+              Symptom.UNHEARD,
+              writer.unchangedLogMs() >= timeouts.noAppendMs() + local.health().extraTimeoutMs());
     }
     if (writer.stallMs() >= timeouts.slowMs()) {
       long timeoutMs = Math.max(timeouts.stallMs() + extraMs, OUTLIER_FACTOR * local.appendMs());
@@ -108,13 +121,9 @@ final class TakeoverPolicy {
         : Verdict.WORKING;
   }
 
-  private static boolean explainsSilence(
+  private static boolean isSilentSincePause(
       FailoverTimeouts timeouts, LocalHealth.State health, WriterEvidence writer) {
-    return switch (health) {
-      case LocalHealth.Isolated _ -> true;
-      case LocalHealth.Resuming(long elapsedMs) ->
-          writer.silenceMs() >= elapsedMs - timeouts.slowMs();
-      case LocalHealth.Healthy _, LocalHealth.Overloaded _ -> false;
-    };
+    return health instanceof LocalHealth.Resuming(long elapsedMs)
+        && writer.silenceMs() >= elapsedMs - timeouts.slowMs();
   }
 }

@@ -1,7 +1,9 @@
 package dev.baton.writer;
 
+import dev.baton.common.Feature;
 import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.Ownership;
+import dev.baton.transport.PeerFailureDetector;
 import dev.baton.writer.TakeoverPolicy.Symptom;
 import dev.baton.writer.TakeoverPolicy.Verdict;
 import java.util.Comparator;
@@ -90,7 +92,7 @@ final class WriterMonitor {
       lastProgressMs = nowMs - reply.appendAgeMs() - (isAppendLate ? roundTripMs : 0);
       isWriterRival = false;
     }
-    stallMs = nowMs - lastProgressMs;
+    stallMs = nowMs - lastProgressMs - (reply.delta() == null ? roundTripMs : 0);
     if (reply.isStopping() && !isWriterStopping) {
       inSyncSinceMs = OptionalLong.empty();
     }
@@ -117,7 +119,7 @@ final class WriterMonitor {
             new TakeoverPolicy.WriterEvidence(
                 evidence.peers().getState(writer),
                 Math.min(evidence.peers().measureSilenceMs(writer), readClockMs() - epochStartMs),
-                isWriterRival,
+                isWriterRival && !hasWorkingRelays(),
                 stallMs,
                 logProbe.getUnchangedMs(),
                 measureDurationMs(demotedSinceMs)),
@@ -156,19 +158,27 @@ final class WriterMonitor {
         : Optional.of(Acquisition.RECEIVE).filter(_ -> isMoveDue());
   }
 
+  /** If so, a failed link does not explain the writer's silence. */
+  private boolean hasWorkingRelays() {
+    return host.features().isEnabled(Feature.RELAYS)
+        && evidence.hearsAllZonesExcept(host.getZone(ownership.writer()));
+  }
+
   /** Standbys in the writer's zone rank last, because they may share its fault. */
   private boolean isTakeoverDue() {
     String writerZone = host.getZone(ownership.writer());
-    long earlierStandbyCount =
+    List<PeerFailureDetector.State> earlierStandbys =
         candidates.stream()
             .filter(node -> !node.equals(ownership.writer()))
             .sorted(Comparator.comparing(node -> host.getZone(node).equals(writerZone)))
             .takeWhile(node -> !node.equals(host.nodeName()))
-            .filter(node -> evidence.peers().getState(node).isResponsive() && !isDemoted(node))
-            .count();
+            .filter(node -> !isDemoted(node))
+            .map(evidence.peers()::getState)
+            .toList();
     return TakeoverPolicy.isTakeoverDue(
         timeouts,
-        earlierStandbyCount,
+        verdict.symptom(),
+        earlierStandbys,
         Math.min(measureDurationMs(failedSinceMs), evidence.metadata().measureReachableMs()));
   }
 
