@@ -37,7 +37,6 @@ import dev.baton.metadata.registry.MetadataRouteStore;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
-import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +52,6 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private static final long MAX_HELD_BYTES = MemoryPool.HELD_BATCHES.limitBytes();
 
   private static final long RETAINED_READ_TIMEOUT_MS = 3_000;
-  private static final long SAMPLE_INTERVAL_MS = 500;
 
   private final EventLoop loop;
   private final long senderId;
@@ -64,11 +62,9 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final WriterLookup producerLookup;
   private final ReaderContext readerContext;
   private final Cancellable routeSubscription;
+  private final ClientHealth clientHealth;
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
   private long heldBytes;
-  private volatile long latencyMs;
-
-  private volatile boolean isClosed;
 
   /** Blocks until the routes, placements and nodes have loaded. */
   public RemotePartitionedLog(
@@ -102,21 +98,12 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
                     .getValue(key)
                     .map(Route::currentSegment)
                     .ifPresent(directory::offerSegment)));
-    loop.execute(this::sampleLatency);
+    this.clientHealth = new ClientHealth(loop, transport, this::measureMedianWaitMs);
   }
 
   /** Reports this process's latency and its failed links in its node's status. */
   public void reportTo(NodeHealth health) {
-    health.addLatencySource(() -> latencyMs);
-    health.addConditionSource(() -> {
-      List<String> names = transport.listRelayedNodes();
-      return names.isEmpty()
-          ? List.of()
-          : List.of(
-              new NodeCondition(
-                  NodeCondition.Kind.DEGRADED,
-                  "reaches " + String.join(", ", names) + " only through a relay"));
-    });
+    clientHealth.reportTo(health);
   }
 
   public WriterTransport transport() {
@@ -172,22 +159,14 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
 
   @Override
   public void close() {
-    isClosed = true;
+    clientHealth.close();
     routeSubscription.cancel();
     transport.close();
   }
 
-  private void sampleLatency() {
-    if (isClosed) {
-      return;
-    }
-    latencyMs =
-        Math.max(
-            transport.pingZones(),
-            Medians.findLower(
-                forwarders.values().stream().mapToLong(PartitionForwarder::measureOldestWaitMs)));
-
-    loop.schedule(SAMPLE_INTERVAL_MS, this::sampleLatency);
+  private long measureMedianWaitMs() {
+    return Medians.findLower(
+        forwarders.values().stream().mapToLong(PartitionForwarder::measureOldestWaitMs));
   }
 
   private List<String> listStandbys(TableCache<Placement> placements, String writer) {

@@ -23,6 +23,9 @@ final class ReaderLag {
 
   /** Returns the staleness above the normal one that most readers of {@code node} have reached. */
   long measureLagMs(NodeObservation node, Map<Integer, PartitionStatus.Writing> writers) {
+    if (node.isDown()) {
+      return 0;
+    }
     long normalMs =
         node.info().role() == Role.JOB ? NORMAL_JOB_STALENESS_MS : NORMAL_REPLICA_STALENESS_MS;
     List<PartitionStatus.Reading> readers =

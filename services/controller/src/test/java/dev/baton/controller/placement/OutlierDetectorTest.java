@@ -85,6 +85,7 @@ class OutlierDetectorTest {
     assertThat(reportFor(10_000, 10, 10, 10)).isEmpty();
     firstNodeStalenessMs = 500;
     reportFor(500, 10, 10, 10);
+    reportFor(500, DOWN, 10, 10);
     firstNodeStalenessMs = 3_000;
     assertThat(reportFor(2_000, 10, 10, 10)).containsExactly("node-0");
   }

@@ -10,6 +10,7 @@ import dev.baton.metadata.SimulatedMetadata;
 import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeCondition;
+import dev.baton.node.NodeHealth;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,20 @@ class PartialFailureTest {
       scenario.simulation.advanceTime(2_000);
 
       assertThat(scenario.getSegment().writer()).isEqualTo("ingest-1");
+    });
+  }
+
+  @Test
+  void starvedNodeStaysUnreadyBetweenItsBursts() {
+    Scenario.runScript(scenario -> {
+      NodeHealth health = scenario.cluster.getNode("ingest-1").health();
+      scenario.getProcess("ingest-1").throttleCpu(1_000, 3_000, 15_000);
+      scenario.simulation.advanceTime(2_000);
+
+      assertThat(scenario.simulation.advanceUntil(13_000, () -> health.getStatus().isReady()))
+          .isFalse();
+      assertThat(scenario.simulation.advanceUntil(3_000, () -> health.getStatus().isReady()))
+          .isTrue();
     });
   }
 
