@@ -2,6 +2,7 @@ package dev.baton.kafka.server;
 
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
+import dev.baton.common.UnavailableException;
 import dev.baton.engine.DiskCounter;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerStartup;
@@ -13,6 +14,7 @@ import dev.baton.node.NodeContext;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,7 @@ public final class EmbeddedBroker implements Service {
   private volatile boolean hasCaughtUp;
 
   private volatile boolean hasQuarantine;
+  private volatile Optional<String> checkpointFailure = Optional.empty();
 
   private EmbeddedBroker(LogServerSettings settings, NodeContext node) {
     counter =
@@ -73,8 +76,18 @@ public final class EmbeddedBroker implements Service {
         new PeriodicTask("disk-counter", COUNTER_INTERVAL_MS, () -> true, counter::advanceCount));
     tasks.add(new PeriodicTask("broker-fence", INTERVAL_MS, isFenced, launcher::stopPermanently));
     tasks.add(
-        new PeriodicTask("broker-checkpoint", INTERVAL_MS, () -> true, launcher::writeCheckpoint));
+        new PeriodicTask("broker-checkpoint", INTERVAL_MS, () -> true, this::writeCheckpoint));
     tasks.add(new PeriodicTask("broker-repair", INTERVAL_MS, () -> true, this::advanceRepair));
+  }
+
+  private void writeCheckpoint() {
+    try {
+      launcher.writeCheckpoint();
+      checkpointFailure = Optional.empty();
+    } catch (UnavailableException e) {
+      checkpointFailure = Optional.ofNullable(e.getMessage());
+      throw e;
+    }
   }
 
   private void advanceRepair() {
@@ -112,6 +125,8 @@ public final class EmbeddedBroker implements Service {
                           phase.recovery().listConditions().stream().filter(_ -> !hasCaughtUp))
                       .toList();
             });
+    checkpointFailure.ifPresent(
+        message -> conditions.add(new NodeCondition(NodeCondition.Kind.DEGRADED, message)));
     if (hasQuarantine) {
       conditions.add(
           new NodeCondition(
