@@ -93,6 +93,9 @@ class DamagedBrokerTest {
   @Test
   void twoBrokersServeAfterACrashOfAllWithoutTheDamagedThird() throws IOException {
     List<Written> segments = Stream.generate(() -> writeSegment(5, 1_000)).limit(6).toList();
+    // Broker 0 becomes the last leader of every partition.
+    brokers.stopBroker(1);
+    brokers.stopBroker(2);
     brokers.crashAllBrokers();
     flipBit(brokers.getDisk(0).resolve("kafka/__cluster_metadata-0", "0".repeat(20) + ".log"));
 
