@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.testing.harness.ProcessCluster;
 import dev.baton.verify.api.Deadline;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -32,7 +33,10 @@ class NoIntactCopyIT {
           "blue", "\\d+-\\d+\\.journal|segment \\d+-\\d+|ledger \\d+",
           "green", "baton-green-\\S+-1\\b.*offset",
           "query", "partition \\d.*(\\.data|sequence|offset)",
-          "controller", "(log|snapshot)\\.\\p{XDigit}+|transaction");
+          "controller", "metadata/version-2.*(log|snapshot)");
+
+  /** Enough for a takeover that would discard the missing events. */
+  private static final Duration EXPOSURE_TIME = Duration.ofSeconds(8);
 
   @RegisterExtension final ProcessCluster processes = new ProcessCluster();
 
@@ -51,7 +55,8 @@ class NoIntactCopyIT {
   void nodesNameWhatIsMissingAndGiveNoWrongAnswer(Damage damage) throws Exception {
     cluster = new DamagedCluster(processes);
     cluster.getHistory().sendEvents();
-    assertLossIsReported(damage, List.of("blue", "green", "query"));
+    assertLossIsReported(damage, List.of("blue", "green"));
+    assertLossIsReported(damage, List.of("query"));
     assertLossIsReported(damage, List.of("controller"));
   }
 
@@ -70,16 +75,23 @@ class NoIntactCopyIT {
       }
     }
     cluster.launchNodes(cluster.listNodesExcept(List.of()));
-    for (String group : groups) {
-      Pattern expected = Pattern.compile(REPORTS.get(group));
-      String reports =
-          Deadline.after(DamagedCluster.TIMEOUT)
-              .pollUntil(
-                  () -> cluster.listFaults(cluster.listGroup(group)).toString(),
-                  expected.asPredicate());
-      processes.logStep(damage + ": " + reports);
-      assertThat(reports).containsPattern(expected);
-    }
-    cluster.listGroup("query").parallelStream().forEach(cluster.getHistory()::assertNoWrongAnswer);
+    groups.forEach(this::waitForReport);
+    Deadline exposure = Deadline.after(groups.contains("blue") ? EXPOSURE_TIME : Duration.ZERO);
+    do {
+      cluster.listGroup("query").forEach(cluster.getHistory()::assertNoWrongAnswer);
+      Deadline.after(Duration.ofMillis(200)).sleepUntilExpired();
+    } while (!exposure.isExpired());
+    groups.forEach(group -> processes.logStep(damage + ": " + waitForReport(group)));
+  }
+
+  private String waitForReport(String group) {
+    Pattern expected = Pattern.compile(REPORTS.get(group));
+    String reports =
+        Deadline.after(DamagedCluster.TIMEOUT)
+            .pollUntil(
+                () -> cluster.listFaults(cluster.listGroup(group)).toString(),
+                expected.asPredicate());
+    assertThat(reports).containsPattern(expected);
+    return reports;
   }
 }
