@@ -237,7 +237,10 @@ final class DamagedCluster {
     Runnable restartNodes =
         () -> {
           try {
-            cluster.local().launchNodes(names, faults.getEnvironment());
+            // Without the writer, this JVM is exiting and has killed the cluster.
+            if (!selectRunning(INGEST).isEmpty()) {
+              cluster.local().launchNodes(names, faults.getEnvironment());
+            }
           } catch (IOException e) {
             cluster.logStep("cannot restart " + names + ": " + e);
           }
