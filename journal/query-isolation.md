@@ -17,15 +17,15 @@ Memory was estimated after it was allocated, and the scheduler ranked queries, n
 `experiments/query-load`: the whole cluster and both tenants on 8 cores, 3 GiB query heaps, 2 million events. Each column is one run of 15 s per load. Cells are the small query's p99 in ms; the target is 250.
 All its 750 queries per cell succeeded, and no node ran out of memory.
 
-| Heavy load | 1. The design | 2. Shared sample arrays | 3. Serial collector, 3 cores a node | 4. Deployed collector options | 5. Those as the local default |
-| --- | --- | --- | --- | --- | --- |
-| None | 15 | 23 | 11 | 19 | 28 |
-| 150 clients, 100 `contains` filters | 590 | 740 | 92 | 324 | 285 |
-| 300 clients, `P99` by ID | 2,613 | 1,708 | 45 | 167 | 199 |
-| 1 client, 30 `COUNT_DISTINCT` by ID | 1,056 | 307 | 187 | 61 | 39 |
-| 150 clients, a large regular expression | 142 | 76 | 42 | 109 | 105 |
-| 160 triggers, batches of 500,000 events | 174 | 156 | 115 | 289 | 99 |
-| 800 SLOs | 8 | 9 | 50 | 9 | 5 |
+| Heavy load | 1. The design | 2. Shared sample arrays | 3. Serial collector, 3 cores a node | 4. Deployed collector options | 5. Those as the local default | 6. The same, with an HTTP client per tenant |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 15 | 23 | 11 | 19 | 28 | 45 |
+| 150 clients, 100 `contains` filters | 590 | 740 | 92 | 324 | 285 | 263 |
+| 300 clients, `P99` by ID | 2,613 | 1,708 | 45 | 167 | 199 | 192 |
+| 1 client, 30 `COUNT_DISTINCT` by ID | 1,056 | 307 | 187 | 61 | 39 | 50 |
+| 150 clients, a large regular expression | 142 | 76 | 42 | 109 | 105 | 71 |
+| 160 triggers, batches of 500,000 events | 174 | 156 | 115 | 289 | 99 | 104 |
+| 800 SLOs | 8 | 9 | 50 | 9 | 5 | 20 |
 
 We expected fair scheduling to suffice. It did not, because garbage collections stop every tenant:
 
@@ -36,5 +36,6 @@ We expected fair scheduling to suffice. It did not, because garbage collections 
 
 ## What is left
 
+- The `contains` load misses the target on the default local cluster. In runs 5 and 6, the slowest probe came when all 150 clients connected or reconnected at once. We did not find which resource that burst exhausts.
 - Hundreds of concurrent large queries of one environment compete for its memory share, and in these runs none of them completed.
 - A block of more than 32,768 events or 16 MiB takes turns in a small allowance. One that needs more than 40% of it can wait for another tenant's whole step.
