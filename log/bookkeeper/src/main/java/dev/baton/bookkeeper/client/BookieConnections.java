@@ -117,7 +117,16 @@ public final class BookieConnections implements Service {
 
   /** Reads the entry with the highest offset that the bookie has. */
   public CompletableFuture<Optional<StoredEntry>> readLastEntry(String bookie, long ledgerId) {
-    return readEntry(bookie, ledgerId, BookieProtocol.LAST_ADD_CONFIRMED, StoredEntry::copyOf);
+    return readLastEntry(bookie, ledgerId, false);
+  }
+
+  /**
+   * With {@code fencesLedger}, the bookie accepts no later entry. The ledger must not be open then.
+   */
+  public CompletableFuture<Optional<StoredEntry>> readLastEntry(
+      String bookie, long ledgerId, boolean fencesLedger) {
+    return readEntry(
+        bookie, ledgerId, BookieProtocol.LAST_ADD_CONFIRMED, fencesLedger, StoredEntry::copyOf);
   }
 
   /** Completes with the statuses, by name, of the bookies that answer within two seconds. */
@@ -138,6 +147,7 @@ public final class BookieConnections implements Service {
             bookie,
             BookieStatus.LEDGER_ID,
             0,
+            false,
             buffer -> Json.parse(ByteBufUtil.getBytes(buffer), BookieStatus.class))
         .thenApply(reply ->
             reply
@@ -185,7 +195,11 @@ public final class BookieConnections implements Service {
    * reply could answer a recovery's fencing read.
    */
   private <T> CompletableFuture<Optional<T>> readEntry(
-      String bookie, long ledgerId, long entryId, Function<ByteBuf, T> decoder) {
+      String bookie,
+      long ledgerId,
+      long entryId,
+      boolean fencesLedger,
+      Function<ByteBuf, T> decoder) {
     CompletableFuture<Optional<T>> result = new CompletableFuture<>();
     client
         .getClientCtx()
@@ -202,7 +216,9 @@ public final class BookieConnections implements Service {
                     Optional::empty,
                     () -> Optional.of(decoder.apply(buffer))),
             null,
-            BookieProtocol.FLAG_HIGH_PRIORITY);
+            BookieProtocol.FLAG_HIGH_PRIORITY | (fencesLedger ? BookieProtocol.FLAG_DO_FENCING : 0),
+            // Bookies ignore the master key, but a fencing request must carry one.
+            fencesLedger ? new byte[BookieProtocol.MASTER_KEY_LENGTH] : null);
     return result;
   }
 

@@ -62,6 +62,19 @@ public final class LedgerTable {
         });
   }
 
+  /** Moves an open ledger to {@code IN_RECOVERY}, after which any bookie may be fenced. */
+  public CompletableFuture<Void> beginRecovery(long ledgerId) {
+    return changeLedger(
+        ledgerId,
+        (key, entry) ->
+            completedFuture(
+                entry.value().state() == State.OPEN
+                    ? List.of(
+                        table.put(
+                            key, entry.value().withState(State.IN_RECOVERY, 0, 0), entry.version()))
+                    : List.of()));
+  }
+
   /** Replaces the record with a tombstone, which permits the bookies to discard the entries. */
   public CompletableFuture<Void> deleteLedger(long ledgerId) {
     return changeLedger(

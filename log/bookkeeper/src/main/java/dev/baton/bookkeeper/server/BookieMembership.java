@@ -1,6 +1,8 @@
 package dev.baton.bookkeeper.server;
 
 import dev.baton.bookkeeper.metadata.BookieList;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.common.Futures;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
@@ -28,7 +30,25 @@ final class BookieMembership {
 
   /** Only a server changes its own address, because another's configuration may be old. Blocks. */
   void publishServer(Server self) {
+    if (getList().servers().stream()
+        .anyMatch(server ->
+            server.name().equals(self.name()) && !server.endpoint().equals(self.endpoint()))) {
+      beginRecoveries(self.name());
+    }
     updateList(list -> list.withAddress(self));
+  }
+
+  /**
+   * Without the controllers, the process at the previous address keeps acknowledging, and a writer
+   * keeps counting it. {@link LimboResolver} therefore fences its ledgers on the other bookies.
+   */
+  private void beginRecoveries(String bookie) {
+    LedgerTable table = new LedgerTable(metadata, settings.logCluster());
+    for (LedgerRecord ledger : Futures.awaitResult(table.listLedgers())) {
+      if (ledger.bookies().contains(bookie) && !ledger.isClosed()) {
+        Futures.awaitResult(table.beginRecovery(ledger.ledgerId()));
+      }
+    }
   }
 
   /** Drops the servers that an operator has removed and replaced. Blocks. */

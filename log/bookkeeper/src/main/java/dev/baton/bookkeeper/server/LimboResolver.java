@@ -8,6 +8,7 @@ import dev.baton.common.UnavailableException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.LedgerMetadata.State;
 import org.apache.bookkeeper.common.concurrent.FutureUtils;
 
 /**
@@ -15,7 +16,8 @@ import org.apache.bookkeeper.common.concurrent.FutureUtils;
  * LedgerGuard}).
  *
  * <p>The bound is the higher of its peers' ends. {@link DiskIntegrity} decides which answers it
- * needs.
+ * needs. A ledger in recovery is fenced on the peers, so that a replaced process of this bookie
+ * cannot help to confirm an entry above the bound.
  */
 final class LimboResolver {
   private final String self;
@@ -60,7 +62,7 @@ final class LimboResolver {
   /** An intact disk needs no peer, so for it a peer that fails counts as one that is down. */
   private CompletableFuture<Long> readEnd(LedgerRecord ledger, String peer) {
     return peers
-        .readLastEntry(peer, ledger.ledgerId())
+        .readLastEntry(peer, ledger.ledgerId(), ledger.state() == State.IN_RECOVERY)
         .thenApply(entry -> entry.map(last -> last.offset() + 1).orElse(0L))
         .exceptionally(failure -> {
           if (disk.isIntact()) {

@@ -79,6 +79,22 @@ class BookieIdentityTest extends BookieFaultFixture {
   }
 
   @Test
+  void replacementFencesAWriterThatDoesNotKnowOfIt() {
+    appendRecords(5);
+    BookieList outdated =
+        bookies.metadata.readEntry(BookieList.TABLE, "blue").join().orElseThrow().value();
+
+    try (Service _ = bookies.replaceBookie(0, "blue-0")) {
+      bookies.waitUntilReady(0);
+      // A writer that is cut off from the controllers still has this list.
+      bookies.metadata.updateEntry(BookieList.TABLE, "blue", _ -> outdated).join();
+      bookies.metadata.refreshCaches().join();
+
+      TestSegments.assertAppendFails(appender);
+    }
+  }
+
+  @Test
   void removalOfAReplacedBookieEndsItsOpenSegments() {
     appendRecords(5);
     bookies.replaceBookie(0, "blue-3").close();
