@@ -89,6 +89,10 @@ record DamageSurvey(
   }
 
   private CompletableFuture<List<SegmentId>> listLostIds(Segment segment) {
+    // The original of a lost copy is on another cluster, which may return.
+    if (!segment.logCluster().equals(logCluster) && !segment.isAbandoned()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     SegmentCopy copy = segment.copy();
     CompletableFuture<Boolean> isCopyLost =
         copy != null && copy.logCluster().equals(logCluster)

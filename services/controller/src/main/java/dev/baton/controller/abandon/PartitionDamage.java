@@ -34,8 +34,11 @@ record PartitionDamage(
     Set<SegmentId> lostIds,
     Map<String, SegmentKnowledge> knowledge,
     Map<String, Long> readerSequences) {
-  /** More events than a writer acks between two heartbeats, so that no sequence is used twice. */
-  private static final long SEQUENCE_MARGIN = 1_000_000;
+  /**
+   * More events than a writer acks in an hour, so that no sequence is used twice. After a crash of
+   * all nodes, only the consumers' last commits are known.
+   */
+  private static final long SEQUENCE_MARGIN = 1_000_000_000;
 
   boolean isCurrentSegmentLost() {
     return lostIds.contains(route.currentSegment().id());

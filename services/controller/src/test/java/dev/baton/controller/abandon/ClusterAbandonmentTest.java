@@ -46,7 +46,8 @@ class ClusterAbandonmentTest {
     cluster.failLogCluster("blue");
 
     LossReport report = abandonment.abandonLogCluster("blue", false);
-    assertThat(report.partitions()).contains(new PartitionLoss(0, false, true, 90, 5, 1_000_095));
+    assertThat(report.partitions())
+        .contains(new PartitionLoss(0, false, true, 90, 5, 1_000_000_095));
     assertThat(report.consumers())
         .containsExactly(
             new ConsumerLoss("replica:query-1", 0, 90, 5),
@@ -55,7 +56,8 @@ class ClusterAbandonmentTest {
     assertThat(commands).isEmpty();
 
     assertThat(abandonment.abandonLogCluster("blue", true).abandoned()).isTrue();
-    assertThat(commands).contains(new Abandonment(new SegmentId(0, 1, 7), 90, 1_000_095, "green"));
+    assertThat(commands)
+        .contains(new Abandonment(new SegmentId(0, 1, 7), 90, 1_000_000_095, "green"));
   }
 
   @Test
@@ -80,13 +82,7 @@ class ClusterAbandonmentTest {
 
   @Test
   void laggingConsumerLosesOnlyWhatPrecedesTheCopy() {
-    cluster.evacuatePartition(0, "green");
-    Route route = cluster.getEntry(Tables.ROUTES, 0);
-    SegmentCopy copy =
-        new SegmentCopy(
-            new SegmentId(0, 1, 9), "green", FakeCluster.createCheckpoint(1, 50), List.of());
-    cluster.putEntry(
-        Tables.ROUTES, 0, route.withSegment(route.segments().getFirst().withCopy(copy)));
+    SegmentCopy copy = evacuateWithCopy();
     cluster.failLogCluster("blue");
 
     assertThat(abandonment.abandonLogCluster("blue", true).consumers())
@@ -97,12 +93,48 @@ class ClusterAbandonmentTest {
   }
 
   @Test
+  void lossOfACopyDoesNotAbandonItsOriginalOnAnotherCluster() {
+    evacuateWithCopy();
+    cluster.evacuatePartition(0, "blue");
+    cluster.failLogCluster("blue");
+    cluster.failLogCluster("green");
+
+    abandonment.abandonLogCluster("green", true);
+
+    assertThat(cluster.getEntry(Tables.ROUTES, 0).segments())
+        .filteredOn(Segment::isAbandoned)
+        .extracting(Segment::logCluster)
+        .containsExactly("green");
+  }
+
+  @Test
+  void resumesAboveEventsThatNoSurvivingNodeKnows() {
+    cluster.failLogCluster("blue");
+    long eventsPerHour = 3_600 * 250_000L;
+
+    assertThat(abandonment.abandonLogCluster("blue", false).partitions())
+        .isNotEmpty()
+        .allMatch(loss -> loss.resumeSequence() > loss.survivingSequence() + eventsPerHour);
+  }
+
+  @Test
   void refusesWithoutADestination() {
     cluster.failLogCluster("blue");
     cluster.failLogCluster("green");
 
     assertThatThrownBy(() -> abandonment.abandonLogCluster("blue", true))
         .hasMessageContaining("no log cluster can take the partitions");
+  }
+
+  private SegmentCopy evacuateWithCopy() {
+    cluster.evacuatePartition(0, "green");
+    Route route = cluster.getEntry(Tables.ROUTES, 0);
+    SegmentCopy copy =
+        new SegmentCopy(
+            new SegmentId(0, 1, 9), "green", FakeCluster.createCheckpoint(1, 50), List.of());
+    cluster.putEntry(
+        Tables.ROUTES, 0, route.withSegment(route.segments().getFirst().withCopy(copy)));
+    return copy;
   }
 
   private byte[] answerRequest(Object request) {
