@@ -26,6 +26,7 @@ public enum Feature {
   DISTRIBUTED_RULES(2),
   PARTITION_MAPS(2),
   USAGE(2),
+  DATASET_IN_BATCH_ID(2),
 
   EVACUATION(2);
 

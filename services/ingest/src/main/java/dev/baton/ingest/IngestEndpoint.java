@@ -2,6 +2,8 @@ package dev.baton.ingest;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.ingest.admission.BodyBuffer;
@@ -57,6 +59,7 @@ final class IngestEndpoint implements StreamingHandler {
       EncoderPool encoders,
       MappedAppender appender,
       UsageCounters usage,
+      FeatureGate features,
       int maxBodyBytes) {}
 
   private final Protocol protocol;
@@ -179,7 +182,8 @@ final class IngestEndpoint implements StreamingHandler {
           decoder,
           payload.compression(),
           payload.bytes(),
-          System.currentTimeMillis());
+          System.currentTimeMillis(),
+          pipeline.features().isEnabled(Feature.DATASET_IN_BATCH_ID));
     }
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {

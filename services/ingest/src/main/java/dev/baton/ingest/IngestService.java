@@ -63,6 +63,7 @@ public final class IngestService {
             encoders,
             new MappedAppender(new AppendWindows(log), loop),
             usage,
+            node.cluster().watchFeatures(),
             maxBodyBytes);
     MeterRegistry meters = node.cluster().meters();
     Gauge.builder("baton.ingest.held.bytes", budget::getUsedBytes).register(meters);

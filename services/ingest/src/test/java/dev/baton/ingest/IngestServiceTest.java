@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
 import dev.baton.common.Conditions;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
@@ -21,6 +22,7 @@ import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
@@ -257,6 +259,26 @@ class IngestServiceTest {
         .isEqualTo("team/shop");
   }
 
+  @ParameterizedTest
+  @CsvSource({"unknown_service:java, 2", "shop, 1"})
+  void datasetHeaderDistinguishesBatchesIfItTakesEffect(String serviceName, int expectedIdCount) {
+    String body =
+        "{'resourceLogs':[{'resource':{'attributes':[{'key':'service.name','value':{'stringValue':'%s'}}]},'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}"
+            .formatted(serviceName);
+    MetadataStore metadata = node.cluster().metadata();
+    metadata
+        .updateEntry(
+            Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> new ClusterSettings("test", 16, 1, "blue"))
+        .join();
+    metadata.refreshCaches().join();
+    for (String dataset : List.of("edge", "audit", "edge")) {
+      assertThat(postJson("/v1/logs", body, "X-Honeycomb-Dataset", dataset).statusCode())
+          .isEqualTo(200);
+    }
+    assertThat(log.appends.stream().map(append -> append.batch().id()).distinct())
+        .hasSize(expectedIdCount);
+  }
+
   @Test
   void allowsBrowsersOfAnyOrigin() throws Exception {
     HttpRequest preflight =
@@ -319,6 +341,7 @@ class IngestServiceTest {
               encoders,
               new MappedAppender(new AppendWindows(log), loop),
               new UsageCounters(),
+              FeatureGate.ALL_ENABLED,
               8 << 20);
       node.http()
           .addStreamingRoute(

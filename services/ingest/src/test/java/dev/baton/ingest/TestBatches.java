@@ -53,7 +53,8 @@ public final class TestBatches {
             decoder,
             compression,
             new Slice(padded, 5, body.length),
-            ARRIVAL_TIME.toEpochMilli()));
+            ARRIVAL_TIME.toEpochMilli(),
+            /* isDefaultDatasetInId= */ false));
   }
 
   public static List<JsonNode> decodeEvents(BodyDecoder decoder, byte[] body) {

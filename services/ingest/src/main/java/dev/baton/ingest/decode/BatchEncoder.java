@@ -47,7 +47,9 @@ public final class BatchEncoder implements AutoCloseable {
       boolean isRepeatable =
           sink.identity().isSelfIdentifying() || !request.idempotencyKey().isEmpty();
       BatchId id =
-          isRepeatable ? computeId(request, body) : hashText(uniqueIdPrefix + uniqueIdCount++);
+          isRepeatable
+              ? computeId(request, body, sink.identity().getDefaultDataset())
+              : hashText(uniqueIdPrefix + uniqueIdCount++);
       releaseBuffers();
       return new EncodedRequest(
           new Batch(id, request.environmentId(), builder.rowCount(), builder.build()),
@@ -100,7 +102,7 @@ public final class BatchEncoder implements AutoCloseable {
     transcodedBody.clearAndTrim(maxRetainedBytes);
   }
 
-  private static BatchId computeId(Submission request, Slice body) {
+  private static BatchId computeId(Submission request, Slice body, String defaultDataset) {
     HashValue128 bodyHash = HASHER.hashBytesTo128Bits(body.array(), body.offset(), body.length());
     // The key comes from a header, so it has no line break.
     return hashText(
@@ -112,7 +114,10 @@ public final class BatchEncoder implements AutoCloseable {
             + "\n"
             + request.idempotencyKey()
             + "\n"
-            + request.decoder().getIdentity());
+            + request.decoder().getIdentity()
+            + (defaultDataset.isEmpty() || !request.isDefaultDatasetInId()
+                ? ""
+                : "\n" + defaultDataset));
   }
 
   private static BatchId hashText(String text) {

@@ -16,6 +16,7 @@ public final class IdentityEvidence {
   private final Set<Long> fractionalTimesMs = new HashSet<>();
   private final Map<Long, Long> timesMsBySpan = new HashMap<>();
   private boolean isSelfIdentifying;
+  private String defaultDataset = "";
 
   // Of the current event.
   private boolean hasTime;
@@ -36,6 +37,19 @@ public final class IdentityEvidence {
   /** Sets the ID, or a hash of it, of the span to which the current event belongs. */
   public void setEnclosingSpan(long spanId) {
     enclosingSpan = spanId;
+  }
+
+  /**
+   * Records that events got {@code dataset} from a header, so that the body does not determine
+   * them.
+   */
+  public void recordDefaultDataset(String dataset) {
+    defaultDataset = dataset;
+  }
+
+  /** Returns an empty string if no event got its dataset from a header. */
+  String getDefaultDataset() {
+    return defaultDataset;
   }
 
   void setTime(long timeMs, boolean hasSubmillisecondDigits) {

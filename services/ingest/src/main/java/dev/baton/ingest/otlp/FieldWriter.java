@@ -58,6 +58,7 @@ final class FieldWriter {
   private int sampleRate = NO_SAMPLE_RATE;
   private int scopeSampleRate;
   private boolean isInResource;
+  private boolean usesDefaultDataset;
 
   /** {@code signalFields} are all fields that will be put. {@code defaultDataset} may be empty. */
   FieldWriter(ProtoReader input, EventSink sink, List<Field> signalFields, String defaultDataset) {
@@ -199,9 +200,8 @@ final class FieldWriter {
 
   private void selectDataset(String serviceName) {
     String name = serviceName.isEmpty() ? UNKNOWN_SERVICE : serviceName;
-    byte[] dataset =
-        (name.startsWith(UNKNOWN_SERVICE) && !defaultDataset.isEmpty() ? defaultDataset : name)
-            .getBytes(UTF_8);
+    usesDefaultDataset = name.startsWith(UNKNOWN_SERVICE) && !defaultDataset.isEmpty();
+    byte[] dataset = (usesDefaultDataset ? defaultDataset : name).getBytes(UTF_8);
     builder.setDataset(dataset, 0, dataset.length);
   }
 
@@ -211,6 +211,9 @@ final class FieldWriter {
     isInResource = true;
     input.forEachMessage(resourceTag, () -> copyAttributes(attributesTag));
     isInResource = false;
+    if (usesDefaultDataset) {
+      sink.identity().recordDefaultDataset(defaultDataset);
+    }
   }
 
   /**

@@ -46,7 +46,7 @@ public enum Signal implements BodyDecoder {
   /** Returns a decoder that gives {@code defaultDataset} to the events of unnamed services. */
   public BodyDecoder withDefaultDataset(String defaultDataset) {
     return new BodyDecoder() {
-      // Omits the dataset, so that a resend through release 0.1.0 has the same batch ID.
+      // The dataset enters the batch ID only if an event gets it; see IdentityEvidence.
       @Override
       public String getIdentity() {
         return typeName;
