@@ -1,11 +1,13 @@
 package dev.baton.cli.backup;
 
 import dev.baton.cli.config.DirectoryLock;
+import dev.baton.common.ConflictException;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -13,6 +15,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.ClusterConnection;
 import dev.baton.replica.ReplicaBackup;
+import dev.baton.replica.lifecycle.RecordedDecisions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,17 +54,19 @@ public record BackupDirectory(Path path) {
       Set<Integer> lagging = FlushBarrier.awaitFlushes(cluster, settings.partitionCount());
       if (!lagging.isEmpty()) {
         reportWarning.accept(
-            "the replicas of partitions "
+            "partitions "
                 + lagging
-                + " lag, so the backup lacks their latest events");
+                + " have no writer or only lagging replicas, so the backup may lack their latest events");
       }
+      RecordedDecisions decisions = new RecordedDecisions(cluster);
       Futures.awaitResult(
           Futures.collectAll(
               IntStream.range(0, settings.partitionCount())
                   .mapToObj(partition ->
-                      CompletableFuture.runAsync(() -> copyPartition(cluster, partition), executor))
+                      CompletableFuture.runAsync(
+                          () -> copyPartition(cluster, decisions, partition), executor))
                   .toList()));
-      getImageDirectory().writeImage(connection.metadata().fetchImage(MetadataImage.EMPTY));
+      storeMetadata(connection.metadata().fetchImage(MetadataImage.EMPTY));
     }
     return settings;
   }
@@ -75,13 +80,25 @@ public record BackupDirectory(Path path) {
     return image;
   }
 
+  /** Controllers on old disks answer this process, which has seen no newer metadata. */
+  void storeMetadata(MetadataImage image) throws IOException {
+    MetadataImage stored = getImageDirectory().readImage();
+    if (stored.findSettings().isPresent()
+        && MetadataRestore.readPrefix(stored).isAheadOf(MetadataRestore.readPrefix(image))) {
+      throw new ConflictException(
+          "--output %s keeps its metadata, because the controllers' is older; see \"baton status\""
+              .formatted(path));
+    }
+    getImageDirectory().writeImage(image);
+  }
+
   Path getReplicasDirectory() {
     return path.resolve("replicas");
   }
 
-  private void copyPartition(ClusterAccess cluster, int partition) {
+  private void copyPartition(ClusterAccess cluster, RecordedDecisions decisions, int partition) {
     try {
-      ReplicaBackup.copyPartition(cluster, partition, getReplicasDirectory());
+      ReplicaBackup.copyPartition(cluster, decisions, partition, getReplicasDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,22 +11,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Lets a backup include the events that replicas still hold in memory. */
 final class FlushBarrier {
   private static final long STATUS_TIMEOUT_MS = 5_000;
+  private static final long WRITER_TIMEOUT_MS = 5_000;
   private static final long FLUSH_TIMEOUT_MS = 120_000;
 
   private FlushBarrier() {}
 
   /**
    * Blocks until a replica of each partition has flushed the events acked before this call. Returns
-   * the partitions for which that timed out.
+   * the partitions for which that timed out, or whose end no writer reported.
    */
   static Set<Integer> awaitFlushes(ClusterAccess cluster, int partitionCount) {
-    Map<Integer, Long> unflushedEnds = fetchEndSequences(cluster);
+    Map<Integer, Long> unflushedEnds = new TreeMap<>();
+    Set<Integer> unconfirmed = new TreeSet<>(IntStream.range(0, partitionCount).boxed().toList());
+    Polling.waitUntil(
+        WRITER_TIMEOUT_MS,
+        () -> {
+          for (PartitionStatus status : fetchStatuses(cluster)) {
+            unflushedEnds.merge(status.partition(), getSequence(status), Math::max);
+            if (status instanceof PartitionStatus.Writing) {
+              unconfirmed.remove(status.partition());
+            }
+          }
+          return unconfirmed.isEmpty();
+        });
     unflushedEnds.keySet().removeIf(partition -> partition >= partitionCount);
     TableCache<ConsumerProgress> consumers = cluster.awaitTable(Tables.CONSUMERS);
     Polling.waitUntil(
@@ -44,10 +58,11 @@ final class FlushBarrier {
           }
           return unflushedEnds.isEmpty();
         });
-    return unflushedEnds.keySet();
+    unconfirmed.addAll(unflushedEnds.keySet());
+    return unconfirmed;
   }
 
-  private static Map<Integer, Long> fetchEndSequences(ClusterAccess cluster) {
+  private static List<PartitionStatus> fetchStatuses(ClusterAccess cluster) {
     List<CompletableFuture<List<PartitionStatus>>> replies =
         cluster.awaitTable(Tables.NODES).listValues().stream()
             .map(node ->
@@ -57,11 +72,7 @@ final class FlushBarrier {
                     .thenApply(NodeStatus::partitions)
                     .exceptionally(_ -> List.of()))
             .toList();
-    return replies.stream()
-        .flatMap(reply -> reply.join().stream())
-        .collect(
-            Collectors.toMap(
-                PartitionStatus::partition, FlushBarrier::getSequence, Math::max, TreeMap::new));
+    return replies.stream().flatMap(reply -> reply.join().stream()).toList();
   }
 
   private static long getSequence(PartitionStatus status) {

@@ -2,7 +2,9 @@ package dev.baton.cli.backup;
 
 import dev.baton.cli.config.DirectoryLock;
 import dev.baton.cli.config.NodeFiles;
+import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
+import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.InvalidInputException;
 import dev.baton.controller.restore.RestoreRequest;
@@ -92,12 +94,26 @@ public final class NodeRestore {
   }
 
   private String prepareReplicas(NodeFiles node) throws IOException {
-    int placedCount = 0;
+    int installedCount = 0;
+    StringBuilder warnings = new StringBuilder();
     for (Placement placement : metadata.readTable(Tables.PLACEMENTS).values()) {
-      if (backup != null && placement.replicas().contains(node.configuration().name())) {
-        ReplicaBackup.restorePartition(
-            backup.getReplicasDirectory(), placement.partition(), node.resolveDataDirectory());
-        placedCount++;
+      if (backup != null
+          && placement.partition() < node.configuration().topology().partitions()
+          && selectQueryNodes(placement, node.configuration().topology())
+              .contains(node.configuration().name())) {
+        try {
+          ReplicaBackup.restorePartition(
+              backup.getReplicasDirectory(),
+              metadata.findSettings().orElseThrow().clusterId(),
+              placement.partition(),
+              node.resolveDataDirectory());
+        } catch (CorruptDataException e) {
+          if (!discardsLog) {
+            throw e;
+          }
+          warnings.append("\nWarning: ").append(e.getMessage());
+        }
+        installedCount++;
       }
     }
     if (discardsLog) {
@@ -107,7 +123,23 @@ public final class NodeRestore {
         ReplicaBackup.permitGap(node.resolveDataDirectory(), partition);
       }
     }
-    return backup == null ? "keeps its replicas" : "has its " + placedCount + " replicas";
+    return backup == null
+        ? "keeps its replicas"
+        : "has its " + installedCount + " replicas" + warnings;
+  }
+
+  /**
+   * If the placed nodes have left the topology, any node will do: replicas copy from all of them.
+   */
+  private static List<String> selectQueryNodes(Placement placement, Topology topology) {
+    List<String> names =
+        topology.nodes().stream()
+            .filter(node -> node.role() == Role.QUERY)
+            .map(NodeSpecification::name)
+            .toList();
+    return placement.replicas().stream().anyMatch(names::contains)
+        ? placement.replicas()
+        : List.of(names.get(placement.partition() % names.size()));
   }
 
   /** Returns the end of a sentence that says where the content is. */

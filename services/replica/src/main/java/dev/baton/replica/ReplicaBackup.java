@@ -2,30 +2,31 @@ package dev.baton.replica;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.CorruptDataException;
-import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.node.ClusterAccess;
-import dev.baton.replica.file.Disk;
 import dev.baton.replica.file.FileInfo;
+import dev.baton.replica.file.FileMerger;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.LocalDisk;
 import dev.baton.replica.file.Manifest;
-import dev.baton.replica.file.ManifestFile;
 import dev.baton.replica.file.ShardDirectory;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.ShardRepair;
 import dev.baton.replica.file.ShardSource;
 import dev.baton.replica.file.ShardStorage;
+import dev.baton.replica.file.ShardWriter;
 import dev.baton.replica.lifecycle.Peers;
+import dev.baton.replica.lifecycle.RecordedDecisions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Copies replicas into a backup, and from there to a stopped query node. A backup has the layout of
@@ -50,13 +51,18 @@ public final class ReplicaBackup {
     }
   }
 
+  private static final Checkpoint UNKNOWN_END =
+      new Checkpoint(new Position(Integer.MAX_VALUE, 0), Long.MAX_VALUE, 0);
+
   private ReplicaBackup() {}
 
   /**
    * Copies what the running replicas of {@code partition} have flushed into {@code
-   * replicasDirectory}, verified and synced. Intact files of an earlier backup there are reused.
+   * replicasDirectory}, verified and synced. Intact files of an earlier backup there are reused,
+   * and events that the cluster has deleted are erased from them.
    */
-  public static void copyPartition(ClusterAccess cluster, int partition, Path replicasDirectory)
+  public static void copyPartition(
+      ClusterAccess cluster, RecordedDecisions decisions, int partition, Path replicasDirectory)
       throws IOException {
     ClusterSettings settings = cluster.awaitSettings();
     Peers peers = new Peers(cluster, "");
@@ -70,12 +76,17 @@ public final class ReplicaBackup {
     ShardFiles backup =
         new ShardFiles(
             new ShardStorage(
-                new LocalDisk(replicasDirectory), settings.clusterId(), cluster.watchFeatures()),
+                new LocalDisk(replicasDirectory),
+                settings.clusterId(),
+                cluster.watchFeatures(),
+                decisions),
             partition);
     try {
       loadVerified(backup);
       fillShard(backup, latest, copies);
       requireComplete(backup, replicasDirectory);
+      FileMerger merger = new FileMerger();
+      while (new ShardWriter(backup).eraseNextFile(merger)) {}
       new ShardRepair(backup).deleteRedundantFiles(backup.getManifest().checkpoint().sequence());
     } finally {
       backup.closeFiles();
@@ -85,33 +96,33 @@ public final class ReplicaBackup {
   /**
    * Adds the events that the stopped node's replica lacks and the backup has. It deletes no event
    * of that replica.
+   *
+   * @throws CorruptDataException if the backup is damaged, after its intact files were installed
    */
   public static void restorePartition(
-      Path backupReplicasDirectory, int partition, Path nodeDataDirectory) throws IOException {
-    Disk backupDisk = new LocalDisk(backupReplicasDirectory);
-    Manifest stored = ManifestFile.readManifest(backupDisk.openDirectory(partition));
+      Path backupReplicasDirectory, String clusterId, int partition, Path nodeDataDirectory)
+      throws IOException {
+    // Only a cluster at feature level 2 has backups.
     ShardFiles backup =
         new ShardFiles(
-            new ShardStorage(backupDisk, stored.clusterId(), FeatureGate.ALL_ENABLED), partition);
-    // Only a manifest of version 2 shows that the cluster has left feature level 1.
-    AtomicBoolean hasVersion2 = new AtomicBoolean(!stored.fitsVersion1());
+            new ShardStorage(
+                new LocalDisk(backupReplicasDirectory), clusterId, FeatureGate.ALL_ENABLED),
+            partition);
     ShardFiles replica =
         new ShardFiles(
             new ShardStorage(
-                LocalDisk.ofNode(nodeDataDirectory),
-                stored.clusterId(),
-                () ->
-                    hasVersion2.get()
-                        ? Feature.REPLICA_HISTORY.level()
-                        : FeatureGate.INITIAL_LEVEL),
+                LocalDisk.ofNode(nodeDataDirectory), clusterId, FeatureGate.ALL_ENABLED),
             partition);
     try {
-      backup.loadFiles();
+      loadVerified(backup);
+      if (backup.findManifest().isEmpty()) {
+        // Neither manifest is complete then, so neither is stored. The node lists the copies at its
+        // start.
+        ShardRepair repair = new ShardRepair(backup);
+        repair.skipTo(UNKNOWN_END);
+        repair.insertUnlistedFiles();
+      }
       loadVerified(replica);
-      replica
-          .findManifest()
-          .filter(manifest -> !manifest.arrivals().isEmpty())
-          .ifPresent(_ -> hasVersion2.set(true));
       try (FileSet files = backup.acquireFiles()) {
         fillShard(
             replica, files.manifest(), List.of(new BackupSource(backupReplicasDirectory, files)));
@@ -166,9 +177,12 @@ public final class ReplicaBackup {
   private static void requireComplete(ShardFiles backup, Path directory) {
     if (!backup.getManifest().isComplete()) {
       throw new CorruptDataException(
-          "the backup of partition %d in %s lacks sequences %s"
+          "the backup of partition %d in %s lacks sequences %s: %s"
               .formatted(
-                  backup.partition(), directory, backup.getManifest().findMissingSequences()));
+                  backup.partition(),
+                  directory,
+                  backup.getManifest().findMissingSequences(),
+                  backup.findDamage().orElse("its files are missing")));
     }
   }
 }

@@ -1,11 +1,22 @@
 package dev.baton.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Conditions;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.FeatureGate;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.SequenceRange;
+import dev.baton.node.ClusterAccess;
+import dev.baton.replica.file.EventFilter;
+import dev.baton.replica.file.FileSet;
+import dev.baton.replica.file.LocalDisk;
+import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardStorage;
+import dev.baton.replica.lifecycle.RecordedDecisions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,19 +55,19 @@ class ReplicaHostTest {
     try (ReplicaHost host = startHost("a")) {
       for (int round = 0; round < 2; round++) {
         appendAndTrim(host);
-        ReplicaBackup.copyPartition(cluster.connectNode("client", directory).cluster(), 0, backup);
+        updateBackup(backup);
       }
       backupEnd = log.getEnd(0).sequence();
       appendAndTrim(host);
     }
-    ReplicaBackup.restorePartition(backup, 0, directory.resolve("a"));
+    ReplicaBackup.restorePartition(backup, "test", 0, directory.resolve("a"));
     try (ReplicaHost host = startHost("a")) {
       appendAndTrim(host);
     }
 
     cluster.disconnectNode("a");
     cluster.placeReplicas(0, List.of("b"));
-    ReplicaBackup.restorePartition(backup, 0, directory.resolve("b"));
+    ReplicaBackup.restorePartition(backup, "test", 0, directory.resolve("b"));
     ReplicaBackup.permitGap(directory.resolve("b"), 0);
     try (ReplicaHost host = startHost("b")) {
       host.awaitPosition(0, log.getEnd(0).position(), TIMEOUT.toMillis()).join();
@@ -68,6 +79,53 @@ class ReplicaHostTest {
                 new History(0, List.of(new SequenceRange(backupEnd, log.getEnd(0).sequence()))));
       }
     }
+  }
+
+  @Test
+  void updateOfABackupErasesDeletedEvents() throws IOException {
+    cluster.placeReplicas(0, List.of("a"));
+    Path backup = directory.resolve("backup");
+    try (ReplicaHost host = startHost("a")) {
+      appendAndTrim(host);
+      updateBackup(backup);
+      cluster.deleteEvents(1, null, Long.MAX_VALUE);
+      updateBackup(backup);
+    }
+
+    ShardFiles shard =
+        new ShardFiles(new ShardStorage(new LocalDisk(backup), "test", FeatureGate.ALL_ENABLED), 0);
+    shard.loadFiles();
+    try (FileSet files = shard.acquireFiles()) {
+      assertThat(files.measureBytes(_ -> EventFilter.ALL)).containsOnlyKeys(2, 3);
+    } finally {
+      shard.closeFiles();
+    }
+  }
+
+  @Test
+  void restoresABackupWhoseManifestIsDamaged() throws IOException {
+    cluster.placeReplicas(0, List.of("a"));
+    Path backup = directory.resolve("backup");
+    try (ReplicaHost host = startHost("a")) {
+      appendAndTrim(host);
+      updateBackup(backup);
+    }
+    cluster.disconnectNode("a");
+    cluster.placeReplicas(0, List.of("b"));
+    Files.write(backup.resolve("0/manifest"), new byte[100]);
+
+    assertThatThrownBy(
+            () -> ReplicaBackup.restorePartition(backup, "test", 0, directory.resolve("b")))
+        .isInstanceOf(CorruptDataException.class);
+
+    try (ReplicaHost host = startHost("b")) {
+      appendWhileReading(host);
+    }
+  }
+
+  private void updateBackup(Path backup) throws IOException {
+    ClusterAccess access = cluster.connectNode("client", directory).cluster();
+    ReplicaBackup.copyPartition(access, new RecordedDecisions(access), 0, backup);
   }
 
   private void appendAndTrim(ReplicaHost host) {

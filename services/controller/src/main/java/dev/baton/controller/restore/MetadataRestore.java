@@ -112,7 +112,7 @@ public final class MetadataRestore {
         .orElseThrow();
   }
 
-  private static HistoryPrefix readPrefix(MetadataImage image) {
+  public static HistoryPrefix readPrefix(MetadataImage image) {
     return ImageImport.readHistory(image).toPrefix(image.zxid());
   }
 
