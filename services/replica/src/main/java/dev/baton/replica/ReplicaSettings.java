@@ -24,6 +24,16 @@ public record ReplicaSettings(long maxAgeMs, long maxBytes) {
     return maxBytes - maxBytes / 10;
   }
 
+  /** Returns the more lenient of each limit. */
+  public ReplicaSettings relaxTo(ReplicaSettings other) {
+    return new ReplicaSettings(
+        selectHigherLimit(maxAgeMs, other.maxAgeMs), selectHigherLimit(maxBytes, other.maxBytes));
+  }
+
+  private static long selectHigherLimit(long first, long second) {
+    return first == 0 || second == 0 ? 0 : Math.max(first, second);
+  }
+
   public boolean hasLimit() {
     return maxAgeMs > 0 || maxBytes > 0;
   }

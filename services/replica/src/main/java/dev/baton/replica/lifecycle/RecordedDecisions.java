@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * which a replica hides or erases events at feature level 2, so all replicas of a partition agree.
  * Thread-safe and non-blocking.
  */
-final class RecordedDecisions implements ShardStorage.Decisions {
+public final class RecordedDecisions implements ShardStorage.Decisions {
   /** By decimal partition. Any replica may raise a start. */
   static final Table<HistoryStarts> STARTS = new Table<>("history-starts", HistoryStarts.class, 0);
 
@@ -32,7 +32,7 @@ final class RecordedDecisions implements ShardStorage.Decisions {
   private final Map<Integer, Long> revisions = new ConcurrentHashMap<>();
 
   /** Blocks until the tables have loaded. */
-  RecordedDecisions(ClusterAccess cluster) {
+  public RecordedDecisions(ClusterAccess cluster) {
     metadata = cluster.metadata();
     starts = cluster.awaitTable(STARTS);
     starts.addListener(partition -> revisions.merge(Integer.valueOf(partition), 1L, Long::sum));

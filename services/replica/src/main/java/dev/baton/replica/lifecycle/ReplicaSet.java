@@ -74,9 +74,11 @@ public final class ReplicaSet implements Shards {
             cluster.clusterId(),
             node.cluster().watchFeatures(),
             context.decisions());
+    AgreedLimits limits = new AgreedLimits(node, settings);
+    node.health().addConditionSource(limits::listConditions);
     retention =
         new RetentionEnforcer(
-            context, replicas.values(), node.cluster().awaitTable(Tables.ENVIRONMENTS));
+            context, replicas.values(), limits, node.cluster().awaitTable(Tables.ENVIRONMENTS));
     maintenance = new Maintenance(context, replicas.values());
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());

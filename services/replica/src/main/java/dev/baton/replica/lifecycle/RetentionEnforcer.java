@@ -35,7 +35,8 @@ final class RetentionEnforcer {
   private final ReplicaContext context;
   private final EventLoop loop;
   private final Collection<Replica> replicas;
-  private final RetentionPolicy policy;
+  private final AgreedLimits limits;
+  private final RepeatedStep publication;
   private final RepeatedStep step;
   private final RepeatedStep measurement;
   private final Map<Integer, WriterClock> writerClocks = new HashMap<>();
@@ -45,11 +46,16 @@ final class RetentionEnforcer {
 
   /** Works on {@code replicas}, which is a live view. */
   RetentionEnforcer(
-      ReplicaContext context, Collection<Replica> replicas, TableCache<Environment> environments) {
+      ReplicaContext context,
+      Collection<Replica> replicas,
+      AgreedLimits limits,
+      TableCache<Environment> environments) {
     this.context = context;
     this.loop = context.loop();
     this.replicas = replicas;
-    this.policy = new RetentionPolicy(context.settings());
+    this.limits = limits;
+    this.publication =
+        new RepeatedStep(loop, "publish the retention limits", limits::publishLimits);
     this.step = new RepeatedStep(loop, "apply the retention limits", this::startRound);
     this.measurement =
         new RepeatedStep(loop, "measure the other nodes' replicas", this::measureRemoteBytes);
@@ -65,6 +71,7 @@ final class RetentionEnforcer {
   }
 
   void startDueWork() {
+    publication.runIfDue(INTERVAL_MS);
     measurement.runIfDue(MEASUREMENT_INTERVAL_MS);
     if (context.settings().hasLimit() || !limitedEnvironments.isEmpty()) {
       step.runIfDue(INTERVAL_MS);
@@ -115,6 +122,7 @@ final class RetentionEnforcer {
    */
   private Map<Integer, HistoryStarts> applyPolicy(Map<ShardFiles, Long> timesMs)
       throws IOException {
+    RetentionPolicy policy = new RetentionPolicy(limits.computeLimits());
     Map<Integer, RetentionPolicy.Shard> shards = new TreeMap<>();
     try {
       timesMs.forEach((shard, timeMs) ->

@@ -22,7 +22,7 @@ class ReplicaRetentionTest extends ReplicaScenario {
   void evictsOnlyFromTheLargestEnvironmentOnBothReplicas() {
     placeReplicas("a", "b");
     SimulatedQueryNode limited = startNode("a", new ReplicaSettings(0, MAX_BYTES));
-    SimulatedQueryNode peer = startNode("b", new ReplicaSettings(0, 10 * MAX_BYTES));
+    SimulatedQueryNode peer = startNode("b", new ReplicaSettings(0, MAX_BYTES));
     TestEvents.appendEvents(log, 0, NEIGHBOR, 100);
     appendBatches(200, 1_000, 500);
     simulation.advanceTime(60_000);
@@ -38,6 +38,25 @@ class ReplicaRetentionTest extends ReplicaScenario {
       assertThat(node.getGauge("baton.store.disk.bytes"))
           .isBetween(0.6 * MAX_BYTES, 1.0 * MAX_BYTES);
     }
+  }
+
+  @Test
+  void stricterLimitsApplyOnlyOnceEveryQueryNodeHasThem() {
+    ReplicaSettings strict = new ReplicaSettings(10_000, MAX_BYTES / 10);
+    placeReplicas("a", "b");
+    SimulatedQueryNode peer = startNode("b", new ReplicaSettings(0, 10 * MAX_BYTES));
+    SimulatedQueryNode node = startNode("a", strict);
+    appendBatches(50, 1_000, 500);
+    simulation.advanceTime(60_000);
+
+    assertThat(readEvents(peer)).hasSameSizeAs(listLoggedEvents());
+    assertThat(node.listConditions()).singleElement().asString().contains("query nodes [b]");
+
+    peer.stopProcess();
+    startNode("b", strict);
+    simulation.advanceTime(20_000);
+    assertThat(readEvents(node)).isEmpty();
+    assertThat(node.listConditions()).isEmpty();
   }
 
   @Test
