@@ -6,6 +6,7 @@ import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.MetadataReads;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -101,19 +103,30 @@ public final class SwitchStore {
 
   /**
    * Records the result of {@code current} if a linearizable read shows that it has reached its
-   * goal.
+   * goal. The transaction checks the routes too, because an evacuation may move a partition at any
+   * time.
    */
   CompletableFuture<Long> maybeFinishSwitch(Versioned<SwitchHistory> history, Switch current) {
-    return MetadataReads.readRoutes(metadata)
-        .thenCompose(routes ->
-            current.listRemainingPartitions(routes).isEmpty()
-                ? replaceSwitch(
-                    history,
-                    current.withResult(
-                        new Switch.Result(
-                            loop.wallClockMs(),
-                            current.plan().listMovedPartitions(settings, routes).size())))
-                : CompletableFuture.completedFuture(history.version()));
+    return metadata
+        .readTable(Tables.ROUTES)
+        .thenCompose(entries -> {
+          Map<Integer, Route> routes = new TreeMap<>();
+          List<Change> checks = new ArrayList<>();
+          entries.forEach((key, route) -> {
+            if (current.plan().sources().containsKey(route.value().partition())) {
+              routes.put(route.value().partition(), route.value());
+              checks.add(Tables.ROUTES.check(key, route.version()));
+            }
+          });
+          if (!current.listRemainingPartitions(routes).isEmpty()) {
+            return CompletableFuture.completedFuture(history.version());
+          }
+          Switch.Result result =
+              new Switch.Result(
+                  loop.wallClockMs(), current.plan().listMovedPartitions(settings, routes).size());
+          return commitHistory(
+              history.value().replaceSwitch(current.withResult(result)), history.version(), checks);
+        });
   }
 
   private CompletableFuture<SwitchHistory> planSwitch(
