@@ -7,6 +7,7 @@ import dev.baton.common.InvalidInputException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,6 +46,10 @@ public final class BatonCommand {
   private BatonCommand() {}
 
   public static void main(String[] arguments) {
+    // Every client resolves its target for each new connection, but by default the JVM caches an
+    // address for 30 s, and an unknown name for 10 s. It reads these at its first lookup.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     if (arguments.length > 0 && arguments[0].equals("server")) {
       // Logback reads this when the first logger is created; client commands stay quiet.
       System.getProperties().putIfAbsent("logback.configurationFile", "logback-server.xml");

@@ -3,6 +3,7 @@ package dev.baton.cli.config;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.baton.common.Endpoint;
 import dev.baton.common.InvalidInputException;
@@ -11,6 +12,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientTls whether client ports use TLS
  * @param replicaMaxBytes per query node; 0 for no limit
  * @param replicaMaxAgeSeconds 0 for no limit
+ * @param drainSeconds absent unless the operator sets it, because release 0.1.0 refuses the key
  */
 public record Topology(
     int partitions,
@@ -43,16 +46,24 @@ public record Topology(
     long replicaMaxAgeSeconds,
     long replicaMaxBytes,
     List<String> webhookAllow,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer drainSeconds,
     List<NodeSpecification> nodes) {
   public static final int DEFAULT_PORT = 9400;
   public static final long DEFAULT_LOG_RETENTION_SECONDS = 300;
   private static final int DEFAULT_PARTITION_COUNT = 256;
+  private static final int DEFAULT_DRAIN_SECONDS = 2;
+
+  /** Leaves half of the 60 s that a supervisor allows for a stop. */
+  private static final int MAX_DRAIN_SECONDS = 30;
 
   public Topology {
     Validation.requireRange("partitions", partitions, 1, 4096);
     Validation.requireRange("log_retention_seconds", logRetentionSeconds, 0, Integer.MAX_VALUE);
     Validation.requireRange("replica_max_age_seconds", replicaMaxAgeSeconds, 0, Integer.MAX_VALUE);
     Validation.requireRange("replica_max_bytes", replicaMaxBytes, 0, Long.MAX_VALUE);
+    if (drainSeconds != null) {
+      Validation.requireRange("drain_seconds", drainSeconds, 0, MAX_DRAIN_SECONDS);
+    }
     AddressGuard.checkRanges(webhookAllow);
     logClusters = normalizeLogClusters(logClusters);
     nodes = assignPorts(nodes);
@@ -69,6 +80,7 @@ public record Topology(
       @JsonProperty("replica_max_age_seconds") long replicaMaxAgeSeconds,
       @JsonProperty("replica_max_bytes") long replicaMaxBytes,
       @JsonProperty("webhook_allow") @Nullable List<String> webhookAllow,
+      @JsonProperty("drain_seconds") @Nullable Integer drainSeconds,
       @JsonProperty("nodes") @Nullable List<NodeSpecification> nodes) {
     return new Topology(
         Objects.requireNonNullElse(partitions, DEFAULT_PARTITION_COUNT),
@@ -79,7 +91,13 @@ public record Topology(
         replicaMaxAgeSeconds,
         replicaMaxBytes,
         Objects.requireNonNullElse(webhookAllow, List.of()),
+        drainSeconds,
         Validation.requirePresent("nodes", nodes));
+  }
+
+  /** Returns how long a stopping node serves clients after it has become unready. */
+  public Duration resolveDrainTime() {
+    return Duration.ofSeconds(Objects.requireNonNullElse(drainSeconds, DEFAULT_DRAIN_SECONDS));
   }
 
   public NodeSpecification findNode(String name) {

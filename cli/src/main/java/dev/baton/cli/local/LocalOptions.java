@@ -149,6 +149,7 @@ public final class LocalOptions {
         selectValue(replicaMaxAgeSeconds, existing.map(Topology::replicaMaxAgeSeconds), 0L),
         selectValue(replicaMaxBytes, existing.map(Topology::replicaMaxBytes), 0L),
         selectValue(webhookAllow, existing.map(Topology::webhookAllow), List.of()),
+        existing.map(Topology::drainSeconds).orElse(null),
         nodes);
   }
 

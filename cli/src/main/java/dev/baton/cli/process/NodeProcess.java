@@ -101,6 +101,9 @@ public final class NodeProcess {
     }
     // Requests in flight finish before the role hands its partitions over.
     shutdownOrder.push(http);
+    if (Roles.servesClients(self.role())) {
+      shutdownOrder.push(() -> http.steerClientsAway(configuration.topology().resolveDrainTime()));
+    }
     http.markStarted();
     health.setPhase(NodeStatus.Phase.RUNNING);
     LOG.info("Started {} node {} at {}", self.role(), self.name(), node.self().url());

@@ -85,6 +85,13 @@ final class Roles {
     };
   }
 
+  static boolean servesClients(Role role) {
+    return switch (role) {
+      case CONTROLLER, INGEST, QUERY -> true;
+      case LOG, JOB -> false;
+    };
+  }
+
   /** Starts the node's role. {@code registerNode} blocks until the controllers have a quorum. */
   void startRole(Runnable registerNode) throws IOException {
     Runnable startServices =

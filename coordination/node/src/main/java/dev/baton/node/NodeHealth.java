@@ -59,8 +59,11 @@ public final class NodeHealth {
     return conditionSources.stream().flatMap(source -> source.get().stream()).toList();
   }
 
-  public void setPhase(NodeStatus.Phase phase) {
-    this.phase = phase;
+  /** Has no effect on a stopping node, whose start may still finish on another thread. */
+  public synchronized void setPhase(NodeStatus.Phase phase) {
+    if (this.phase != NodeStatus.Phase.STOPPING) {
+      this.phase = phase;
+    }
   }
 
   public NodeStatus getStatus() {

@@ -2,11 +2,13 @@ package dev.baton.transport.http;
 
 import dev.baton.common.Endpoint;
 import dev.baton.common.MemoryPool;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.TlsFiles;
 import dev.baton.transport.Listener;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's client port, which serves HTTP/1.1, HTTP/2 and unary gRPC. */
 public final class HttpServer implements HttpRouter, Service {
   static final long DRAIN_TIMEOUT_MS = 6_000;
+  private static final long RECONNECT_INTERVAL_MS = 250;
 
   private final RouteTable routes = new RouteTable();
   private final RequestMemory requestMemory =
@@ -69,6 +72,20 @@ public final class HttpServer implements HttpRouter, Service {
   @Override
   public void addStreamingRoute(String method, String pathPattern, StreamingHandler handler) {
     routes.addRoute(method, pathPattern, handler);
+  }
+
+  /**
+   * Serves on for {@code duration}, while a load balancer notices that the node is not ready. The
+   * request to reconnect is repeated, because the load balancer may send a client back until then.
+   */
+  public void steerClientsAway(Duration duration) {
+    try (var _ =
+        new PeriodicTask(
+            "reconnection", RECONNECT_INTERVAL_MS, () -> true, this::requestReconnection)) {
+      Thread.sleep(duration);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Stops listening, and answers the requests in progress before it closes their connections. */

@@ -3,6 +3,7 @@ package dev.baton.transport.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
 import dev.baton.common.TestPorts;
 import dev.baton.transport.NetworkThreads;
@@ -14,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +90,28 @@ class Http1Test {
           return createText("served");
         });
     assertThat(exchangeText("GET / HTTP/1.1", "")).contains("connection: close").endsWith("served");
+  }
+
+  @Test
+  void servesNewConnectionsAndEndsThemWhileItSteersClientsAway() throws Exception {
+    server.addRoute("GET", "/", _ -> createText("served"));
+    Thread steering = Thread.startVirtualThread(() -> server.steerClientsAway(Duration.ofHours(1)));
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var request = java.net.http.HttpRequest.newBuilder(URI.create("http://" + endpoint)).build();
+      for (int connection = 1; connection <= 3; connection++) {
+        Conditions.waitUntil(
+            "connection " + connection + " is ended",
+            Duration.ofSeconds(30),
+            () -> {
+              var response = client.sendAsync(request, BodyHandlers.ofString()).join();
+              assertThat(response.body()).isEqualTo("served");
+              return response.headers().allValues("connection").contains("close");
+            });
+      }
+    } finally {
+      steering.interrupt();
+      steering.join();
+    }
   }
 
   @Test
