@@ -27,6 +27,7 @@ public enum Feature {
   PARTITION_MAPS(2),
   USAGE(2),
   DATASET_IN_BATCH_ID(2),
+  NODE_DRAIN(2),
 
   EVACUATION(2);
 

@@ -8,6 +8,7 @@ import dev.baton.controller.abandon.ClusterAbandonment;
 import dev.baton.controller.api.AdminRouter;
 import dev.baton.controller.api.ClusterApi;
 import dev.baton.controller.api.DeletionApi;
+import dev.baton.controller.api.DrainApi;
 import dev.baton.controller.api.EnvironmentApi;
 import dev.baton.controller.api.LogClusterApi;
 import dev.baton.controller.api.SwitchApi;
@@ -126,6 +127,7 @@ public final class ControlService {
     ErasureTracker erasures = new ErasureTracker(access);
     new DeletionApi(environments, new DatasetDeleter(access), erasures).addRoutes(router);
     new UpgradeApi(access).addRoutes(router);
+    new DrainApi(metadata, access.watchFeatures(), snapshots).addRoutes(router);
     new SwitchApi(
             switches,
             new Preflight(

@@ -229,7 +229,8 @@ public final class FakeCluster {
         MetadataReads.readRoutes(metadata).join(),
         placements,
         MetadataReads.readValues(metadata, Tables.CONSUMERS).join(),
-        metadata.readTable(Tables.DEMOTIONS).join());
+        metadata.readTable(Tables.DEMOTIONS).join(),
+        metadata.readTable(Tables.DRAINS).join().keySet());
   }
 
   private Segment createSegment(int partition, int epoch, String logCluster, boolean isPending) {

@@ -35,6 +35,9 @@ public final class Tables {
   /** By node name. Only the leader writes it. */
   public static final Table<Demotion> DEMOTIONS = new Table<>("demotions", Demotion.class, 0);
 
+  /** By node name. */
+  public static final Table<Drain> DRAINS = new Table<>("drains", Drain.class, 0);
+
   /** By {@link ConsumerProgress#key()}. */
   public static final Table<ConsumerProgress> CONSUMERS =
       new Table<>("consumers", ConsumerProgress.class, 0);

@@ -117,6 +117,8 @@ public final class ClusterApi {
                 Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, name)))
         .ifPresent(consumer ->
             changes.add(Tables.CONSUMERS.delete(consumer.value().key(), consumer.version())));
+    Futures.awaitResult(metadata.readEntry(Tables.DRAINS, name))
+        .ifPresent(drain -> changes.add(Tables.DRAINS.delete(name, drain.version())));
     Futures.awaitResult(metadata.commit(changes));
     LOG.info("Removed node {}", name);
     return new Removal(name);

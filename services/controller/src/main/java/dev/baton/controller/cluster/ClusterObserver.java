@@ -7,6 +7,7 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.Demotion;
+import dev.baton.metadata.registry.Drain;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
@@ -25,6 +26,7 @@ public final class ClusterObserver {
   private final TableCache<Placement> placements;
   private final TableCache<ConsumerProgress> consumers;
   private final TableCache<Demotion> demotions;
+  private final TableCache<Drain> drains;
 
   /** Blocks until the caches have loaded. */
   public ClusterObserver(
@@ -38,6 +40,7 @@ public final class ClusterObserver {
     this.placements = cluster.awaitTable(Tables.PLACEMENTS);
     this.consumers = cluster.awaitTable(Tables.CONSUMERS);
     this.demotions = cluster.awaitTable(Tables.DEMOTIONS);
+    this.drains = cluster.awaitTable(Tables.DRAINS);
   }
 
   public List<NodeObservation> listNodes() {
@@ -67,6 +70,7 @@ public final class ClusterObserver {
         routesByPartition,
         placementsByPartition,
         consumers.listValues(),
-        demotions.copyEntries());
+        demotions.copyEntries(),
+        drains.copyEntries().keySet());
   }
 }

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -34,6 +35,7 @@ public record ClusterSnapshot(
     SortedMap<Integer, Versioned<Placement>> placements,
     List<ConsumerProgress> consumers,
     Map<String, Versioned<Demotion>> demotions,
+    Set<String> drainedNames,
     Map<Integer, PartitionStatus.Writing> writers,
     Map<Integer, List<PartitionStatus.Reading>> readers) {
   /** The staleness up to which a reader counts as caught up. */
@@ -50,7 +52,8 @@ public record ClusterSnapshot(
       SortedMap<Integer, Route> routes,
       SortedMap<Integer, Versioned<Placement>> placements,
       List<ConsumerProgress> consumers,
-      Map<String, Versioned<Demotion>> demotions) {
+      Map<String, Versioned<Demotion>> demotions,
+      Set<String> drainedNames) {
     SortedMap<String, NodeObservation> nodesByName = new TreeMap<>();
     Map<Integer, PartitionStatus.Writing> writers = new TreeMap<>();
     Map<Integer, List<PartitionStatus.Reading>> readers = new TreeMap<>();
@@ -78,6 +81,7 @@ public record ClusterSnapshot(
         placements,
         consumers,
         demotions,
+        drainedNames,
         writers,
         readers);
   }
@@ -95,6 +99,20 @@ public record ClusterSnapshot(
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Returns the number of partitions that {@code node} writes or has in any placement. */
+  public long countPartitions(String node) {
+    return placements.values().stream()
+        .map(Versioned::value)
+        .filter(placement -> {
+          Route route = routes.get(placement.partition());
+          return placement.writers().contains(node)
+              || placement.replicas().contains(node)
+              || placement.jobNodes().contains(node)
+              || (route != null && route.currentSegment().writer().equals(node));
+        })
+        .count();
   }
 
   public boolean isDataPartition(int partition) {

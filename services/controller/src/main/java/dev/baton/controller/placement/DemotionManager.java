@@ -35,7 +35,12 @@ final class DemotionManager {
     detectors.forEach((role, detector) ->
         detector
             .chooseDemotions(
-                snapshot.listNodes(role), snapshot.writers(), snapshot.demotions().keySet(), nowMs)
+                snapshot.listNodes(role).stream()
+                    .filter(node -> !snapshot.drainedNames().contains(node.name()))
+                    .toList(),
+                snapshot.writers(),
+                snapshot.demotions().keySet(),
+                nowMs)
             .forEach(demotion -> chosen.put(demotion.node(), demotion)));
     List<Change> changes = new ArrayList<>();
     chosen.forEach((name, demotion) -> {

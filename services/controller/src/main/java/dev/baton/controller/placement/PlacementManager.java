@@ -88,10 +88,10 @@ public final class PlacementManager {
   /** Plans one step and commits the placements that changed. */
   public void updatePlacements() {
     ClusterSnapshot snapshot = snapshots.get();
-    Set<String> demotedNames = Set.of();
+    Set<String> excludedNames = new HashSet<>(snapshot.drainedNames());
     if (features.isEnabled(Feature.MEASURED_PLACEMENT)) {
       long nowMs = monotonicMs.getAsLong();
-      demotedNames = demotions.updateDemotions(snapshot, nowMs).keySet();
+      excludedNames.addAll(demotions.updateDemotions(snapshot, nowMs).keySet());
       recentLoad.sampleSequences(snapshot, nowMs);
       lastingLoad.sampleSequences(snapshot, nowMs);
     }
@@ -108,11 +108,11 @@ public final class PlacementManager {
     List<List<String>> writers =
         planWriters(
             current.stream().map(Placement::writers).toList(),
-            excludeNodes(snapshot.listNodes(Role.INGEST), demotedNames));
+            excludeNodes(snapshot.listNodes(Role.INGEST), excludedNames));
     List<List<String>> jobNodes =
         planPreferences(
             current.stream().map(Placement::jobNodes).toList(),
-            selectJobNodes(excludeNodes(snapshot.listNodes(Role.JOB), demotedNames)),
+            selectJobNodes(excludeNodes(snapshot.listNodes(Role.JOB), excludedNames)),
             JOB_TIMEOUT_MS);
     List<ReplicaAssignment> replicas =
         planReplicas(
@@ -254,7 +254,9 @@ public final class PlacementManager {
     List<NodeInfo> eligibleNodes =
         listEligibleNodes(
             current,
-            nodes.stream().filter(NodeObservation::isRunning).toList(),
+            excludeNodes(nodes, snapshot.drainedNames()).stream()
+                .filter(NodeObservation::isRunning)
+                .toList(),
             REPLICA_TIMEOUT_MS);
     Map<String, Set<Integer>> registrations = new HashMap<>();
     ReplicaRegistrations.listReplicaConsumers(snapshot)
@@ -263,6 +265,7 @@ public final class PlacementManager {
             nodes.stream().map(NodeObservation::info).toList(),
             eligibleNodes.stream().map(NodeInfo::name).toList(),
             node -> !presentNodes.contains(node),
+            snapshot.drainedNames()::contains,
             (partition, node) ->
                 registrations.getOrDefault(node, Set.of()).contains(partition)
                     && snapshot

@@ -34,6 +34,7 @@ final class ReplicaPlanner {
   private final LoadModel model;
   private final List<String> eligibleNodes;
   private final Predicate<String> isLost;
+  private final Predicate<String> isDrained;
   private final BiPredicate<Integer, String> isCaughtUp;
 
   /**
@@ -41,18 +42,21 @@ final class ReplicaPlanner {
    *
    * @param eligibleNodes the nodes that may receive replicas
    * @param isLost whether a node's replicas are to be re-created elsewhere
+   * @param isDrained whether a node's replicas are to move; they count as copies until then
    * @param isCaughtUp whether a partition's replica on a node is live and complete
    */
   ReplicaPlanner(
       List<NodeInfo> registeredNodes,
       List<String> eligibleNodes,
       Predicate<String> isLost,
+      Predicate<String> isDrained,
       BiPredicate<Integer, String> isCaughtUp,
       LoadModel model) {
     this.model = model;
     this.domains = new FailureDomains(registeredNodes);
     this.eligibleNodes = eligibleNodes;
     this.isLost = isLost;
+    this.isDrained = isDrained;
     this.isCaughtUp = isCaughtUp;
   }
 
@@ -93,8 +97,11 @@ final class ReplicaPlanner {
     if (countCaughtUp(partition, move.nodes()) == 0) {
       return move;
     }
-    if (isLost.test(move.incoming())) {
-      return new Stable(List.of(move.outgoing(), move.staying()));
+    List<String> previous = List.of(move.outgoing(), move.staying());
+    if (isLost.test(move.incoming())
+        || (isDrained.test(move.incoming())
+            && countCaughtUp(partition, previous) == REPLICA_COUNT)) {
+      return new Stable(previous);
     }
     return isLost.test(move.staying())
         ? new Stable(List.of(move.outgoing(), move.incoming()))
@@ -115,7 +122,7 @@ final class ReplicaPlanner {
     return ReplicaAssignment.of(replicas);
   }
 
-  /** Starts to replace a replica that is lost or that shares its peer's zone. */
+  /** Starts to replace a replica that is lost or drained, or that shares its peer's zone. */
   private ReplicaAssignment repairReplicas(int partition, Stable stable, LoadCounter loads) {
     return tryStartMove(
         partition,
@@ -128,7 +135,9 @@ final class ReplicaPlanner {
   }
 
   private boolean isMisplaced(String node, String peer) {
-    return isLost.test(node) || domains.getDomain(node).equals(domains.getDomain(peer));
+    return isLost.test(node)
+        || isDrained.test(node)
+        || domains.getDomain(node).equals(domains.getDomain(peer));
   }
 
   /**

@@ -25,27 +25,38 @@ public record NodeView(
     READY,
     NOT_READY,
     DEMOTED,
+    DRAINING,
+    DRAINED,
     STOPPING,
     DOWN
   }
 
   public static List<NodeView> listNodes(ClusterSnapshot snapshot) {
-    return snapshot.nodes().values().stream()
-        .map(node -> of(node, snapshot.demotions().containsKey(node.name())))
-        .toList();
+    return snapshot.nodes().values().stream().map(node -> of(node, snapshot)).toList();
   }
 
-  private static NodeView of(NodeObservation node, boolean isDemoted) {
+  private static State selectRunningState(
+      String name, NodeStatus status, ClusterSnapshot snapshot) {
+    if (snapshot.drainedNames().contains(name)) {
+      return snapshot.countPartitions(name) > 0 ? State.DRAINING : State.DRAINED;
+    }
+    if (snapshot.demotions().containsKey(name)) {
+      return State.DEMOTED;
+    }
+    return status.isReady() ? State.READY : State.NOT_READY;
+  }
+
+  private static NodeView of(NodeObservation node, ClusterSnapshot snapshot) {
     NodeInfo info = node.info();
     NodeStatus status =
         node.status() == null || node.isDown()
             ? new NodeStatus(NodeStatus.Phase.STARTING, List.of(), List.of())
             : node.status();
-    State runningState = status.isReady() ? State.READY : State.NOT_READY;
+
     State state =
         switch (status.phase()) {
           case STARTING -> node.isDown() ? State.DOWN : State.STARTING;
-          case RUNNING -> isDemoted ? State.DEMOTED : runningState;
+          case RUNNING -> selectRunningState(info.name(), status, snapshot);
           case STOPPING -> State.STOPPING;
         };
     return new NodeView(

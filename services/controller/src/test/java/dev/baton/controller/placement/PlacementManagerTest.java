@@ -13,6 +13,7 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
+import dev.baton.metadata.registry.Drain;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
@@ -79,6 +80,40 @@ class PlacementManagerTest {
     assertThat(cluster.getEntry(Tables.PLACEMENTS, 0).writers()).isEqualTo(expected);
     assertThat(cluster.getEntry(Tables.PLACEMENTS, 1).writers())
         .containsExactlyInAnyOrder("ingest-2", "ingest-3");
+  }
+
+  @Test
+  void drainedNodesLoseWritersAndJobWorkers() {
+    startNodes("ingest", Role.INGEST);
+    startNodes("job", Role.JOB);
+    manager.updatePlacements();
+    List.of("ingest-1", "job-2")
+        .forEach(name -> cluster.putEntry(Tables.DRAINS, name, new Drain(name)));
+
+    assertThat(updateAndListNodes(Placement::writers)).containsExactly("ingest-2", "ingest-3");
+    assertThat(updateAndListNodes(Placement::jobNodes)).containsExactly("job-1", "job-3");
+  }
+
+  @Test
+  void drainedNodeKeepsItsReplicasUntilTheirSuccessorsHaveCaughtUp() {
+    startDrainOfFirstQueryNode();
+    assertThat(updateAndListNodes(Placement::replicas)).hasSize(3);
+    assertThat(cluster.takeSnapshot().countPartitions("query-1")).isEqualTo(4);
+
+    reportFreshReplicas("query-3");
+    manager.updatePlacements();
+    assertThat(updateAndListNodes(Placement::replicas)).containsExactly("query-2", "query-3");
+  }
+
+  @Test
+  void drainedNodeKeepsItsReplicasIfTheirPeersAreLost() {
+    startDrainOfFirstQueryNode();
+    cluster.setSilence("query-2", 60_000);
+    reportFreshReplicas("query-3");
+    manager.updatePlacements();
+
+    assertThat(updateAndListNodes(Placement::replicas)).containsExactly("query-1", "query-3");
+    assertThat(cluster.takeSnapshot().countPartitions("query-1")).isEqualTo(4);
   }
 
   @Test
@@ -176,6 +211,15 @@ class PlacementManagerTest {
             .map(entry -> entry.value().writers().getFirst())
             .toList();
     return writers.stream().skip(1).filter(writers.getFirst()::equals).count();
+  }
+
+  private void startDrainOfFirstQueryNode() {
+    cluster.createPartitions();
+    startNodes("query", Role.QUERY);
+    reportFreshReplicas("query-1");
+    reportFreshReplicas("query-2");
+    cluster.putEntry(Tables.DRAINS, "query-1", new Drain("query-1"));
+    manager.updatePlacements();
   }
 
   private void reportFreshReplicas(String node) {

@@ -141,7 +141,7 @@ class ReplicaPlannerTest {
     List<String> eligibleNodes =
         nodes.stream().map(NodeInfo::name).filter(node -> !lostNodes.contains(node)).toList();
     replicas =
-        new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, isCaughtUp, model)
+        new ReplicaPlanner(nodes, eligibleNodes, lostNodes::contains, _ -> false, isCaughtUp, model)
             .planReplicas(replicas.stream().map(ReplicaAssignment::of).toList()).stream()
                 .map(ReplicaAssignment::nodes)
                 .toList();

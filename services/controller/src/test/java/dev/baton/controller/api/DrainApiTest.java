@@ -1,0 +1,52 @@
+package dev.baton.controller.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.FeatureGate;
+import dev.baton.controller.FakeCluster;
+import dev.baton.controller.api.DrainApi.DrainView;
+import dev.baton.controller.status.NodeView;
+import dev.baton.metadata.registry.Role;
+import org.junit.jupiter.api.Test;
+
+class DrainApiTest {
+  private final FakeCluster cluster = new FakeCluster(4).createPartitions();
+  private final DrainApi api =
+      new DrainApi(cluster.metadata, FeatureGate.ALL_ENABLED, cluster::takeSnapshot);
+
+  @Test
+  void drainIsIdempotentAndReversible() {
+    cluster.startNode("query-3", Role.QUERY, "c");
+
+    assertThat(api.startDrain("query-1")).isEqualTo(new DrainView("query-1", true, 4));
+    assertThat(api.startDrain("query-1").drain()).isTrue();
+    assertThat(getState("query-1")).isEqualTo(NodeView.State.DRAINING);
+    assertThatThrownBy(() -> api.startDrain("query-3")).hasMessageContaining("are [query-2]");
+
+    assertThat(api.endDrain("query-1").drain()).isFalse();
+    assertThat(getState("query-1")).isEqualTo(NodeView.State.READY);
+    assertThat(api.startDrain("query-3").partitionCount()).isZero();
+    assertThat(getState("query-3")).isEqualTo(NodeView.State.DRAINED);
+  }
+
+  @Test
+  void refusesADrainThatCannotFinish() {
+    cluster.startNode("query-3", Role.QUERY, "b");
+    cluster.startNode("controller-1", Role.CONTROLLER, "a");
+
+    assertThatThrownBy(() -> api.startDrain("query-1")).hasMessageContaining("different zones");
+    assertThatThrownBy(() -> api.startDrain("job-1")).hasMessageContaining("another job node");
+    assertThatThrownBy(() -> api.startDrain("controller-1")).hasMessageContaining("only ingest");
+    assertThatThrownBy(() -> api.startDrain("query-9")).hasMessageContaining("not registered");
+    assertThat(cluster.takeSnapshot().drainedNames()).isEmpty();
+  }
+
+  private NodeView.State getState(String name) {
+    return NodeView.listNodes(cluster.takeSnapshot()).stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .state();
+  }
+}
