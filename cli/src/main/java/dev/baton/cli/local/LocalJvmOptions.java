@@ -45,7 +45,7 @@ public final class LocalJvmOptions {
     return joinOptions(List.of("-Xmx512m"), LIGHT_LOAD_OPTIONS);
   }
 
-  static List<String> selectForNode(NodeSpecification node) {
+  public static List<String> selectForNode(NodeSpecification node) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int maxCoreCount =
         switch (node.role()) {
