@@ -6,6 +6,7 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.controller.environment.EnvironmentRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -171,12 +172,19 @@ public final class EnvironmentCommand {
   void addKey(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "NAME") String name,
-      @Parameters(paramLabel = "KIND", description = "ingest or query.") String kind) {
+      @Parameters(
+              paramLabel = "KIND",
+              description = "ingest, query, or read for a query key that changes nothing.")
+          String kind) {
     AdminOutput.printReply(
         cluster,
         cluster.connectAdmin().post(formatPath(name) + "/keys", Map.of("kind", kind)),
         environment -> {
-          String field = environment.has("ingest_key") ? "ingest_key" : "query_key";
+          String field =
+              Stream.of("ingest_key", "query_key", "read_key")
+                  .filter(environment::has)
+                  .findFirst()
+                  .orElseThrow();
           System.out.printf("New %s: %s%n%n", field, environment.path(field).asText());
           printKeys(environment);
         });

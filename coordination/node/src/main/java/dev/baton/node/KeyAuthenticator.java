@@ -51,18 +51,28 @@ public final class KeyAuthenticator {
         : null;
   }
 
-  /** Returns the environment whose key of {@code kind} the request carries, or throws a 401. */
+  /**
+   * Returns the environment of the request's key, or throws unless that key permits {@code kind}.
+   */
   public Environment authenticateRequest(RequestHead request, ApiKey.Kind kind) {
     String teamHeader = request.header("x-honeycomb-team");
     String key = teamHeader != null ? teamHeader.strip() : findBearerToken(request);
-    Environment environment =
-        key == null ? null : environmentsByKey.get(new ApiKey(kind, Secrets.hashSecret(key)));
+    String hash = key == null ? "" : Secrets.hashSecret(key);
+    ApiKey.Kind fullKind = kind == ApiKey.Kind.READ ? ApiKey.Kind.QUERY : kind;
+    Environment environment = environmentsByKey.get(new ApiKey(fullKind, hash));
+    if (environment == null && fullKind == ApiKey.Kind.QUERY) {
+      environment = environmentsByKey.get(new ApiKey(ApiKey.Kind.READ, hash));
+      if (environment != null && kind == ApiKey.Kind.QUERY) {
+        throw new BatonException(
+            ErrorCode.FORBIDDEN, "a read_key changes nothing: send the environment's query_key");
+      }
+    }
     if (environment == null) {
       throw new BatonException(
           ErrorCode.UNAUTHENTICATED,
           "%s key: send the environment's %s_key in \"Authorization: Bearer\" or X-Honeycomb-Team"
               .formatted(
-                  key == null ? "missing" : "unknown", kind.name().toLowerCase(Locale.ROOT)));
+                  key == null ? "missing" : "unknown", fullKind.name().toLowerCase(Locale.ROOT)));
     }
     return environment;
   }

@@ -28,6 +28,7 @@ public enum Feature {
   USAGE(2),
   DATASET_IN_BATCH_ID(2),
   NODE_DRAIN(2),
+  READ_KEYS(2),
 
   EVACUATION(2);
 

@@ -82,7 +82,9 @@ class RuleApiTest {
                   id,
                   "environment-" + id,
                   List.of(0),
-                  List.of(new ApiKey(ApiKey.Kind.QUERY, Secrets.hashSecret("key-" + id)))));
+                  List.of(
+                      new ApiKey(ApiKey.Kind.QUERY, Secrets.hashSecret("key-" + id)),
+                      new ApiKey(ApiKey.Kind.READ, Secrets.hashSecret("read-" + id)))));
       metadata.updateEntry(
           Tables.PLACEMENTS,
           Integer.toString(id - 1),
@@ -105,6 +107,20 @@ class RuleApiTest {
     client.close();
     jobs.close();
     nodes.close();
+  }
+
+  @Test
+  void readKeyReadsOnlyItsOwnRulesAndChangesNone() {
+    String trigger = createRule("/1/triggers/api", TRIGGER);
+    key = "read-1";
+
+    sendRequest("POST", "/1/triggers/api", TRIGGER, 403);
+    sendRequest("PUT", trigger, TRIGGER, 403);
+    sendRequest("DELETE", trigger, "", 403);
+    waitForField(trigger, "active", "true");
+    assertThat(sendRequest("GET", "/1/triggers/api", "", 200)).hasSize(1);
+    key = "read-2";
+    assertThat(sendRequest("GET", "/1/triggers/api", "", 200)).isEmpty();
   }
 
   @Test

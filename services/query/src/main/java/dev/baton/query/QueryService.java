@@ -155,7 +155,7 @@ public final class QueryService implements Service {
                     .toArray(Duration[]::new))
             .register(meters);
     return request -> {
-      Environment environment = authenticator.authenticateRequest(request, ApiKey.Kind.QUERY);
+      Environment environment = authenticator.authenticateRequest(request, ApiKey.Kind.READ);
       Timer.Sample sample = Timer.start();
       try (Service _ = admission.admitQuery(environment.id());
           QueryMemoryPool.Reservation memory =

@@ -5,6 +5,9 @@ public record ApiKey(Kind kind, String hash) {
   /** What a key permits. */
   public enum Kind {
     INGEST,
-    QUERY
+    /** All that {@link #READ} permits, and changes of rules. */
+    QUERY,
+    /** Queries, exports and reads of rules. */
+    READ
   }
 }

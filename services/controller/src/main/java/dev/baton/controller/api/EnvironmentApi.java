@@ -13,7 +13,7 @@ public final class EnvironmentApi {
   record KeyRequest(ApiKey.Kind kind) {
     KeyRequest {
       if (kind == null) {
-        throw new InvalidInputException("kind is required: \"ingest\" or \"query\"");
+        throw new InvalidInputException("kind is required: \"ingest\", \"query\" or \"read\"");
       }
     }
   }

@@ -196,6 +196,9 @@ public final class EnvironmentRegistry {
    * Generates a key. Earlier keys stay valid until they are revoked, so clients can change over.
    */
   public EnvironmentView addKey(String name, ApiKey.Kind kind) {
+    if (kind == ApiKey.Kind.READ) {
+      features.requireFeature(Feature.READ_KEYS, "a key of kind \"read\"");
+    }
     String secret = Secrets.generateSecret();
     return EnvironmentView.of(
         updateKeys(
@@ -246,7 +249,7 @@ public final class EnvironmentRegistry {
           throw new ConflictException("name \"" + request.name() + "\" is in use");
         }
         Map<ApiKey.Kind, String> secrets = new EnumMap<>(ApiKey.Kind.class);
-        Stream.of(ApiKey.Kind.values())
+        Stream.of(ApiKey.Kind.INGEST, ApiKey.Kind.QUERY)
             .forEach(kind -> secrets.put(kind, Secrets.generateSecret()));
         Environment environment =
             new Environment(

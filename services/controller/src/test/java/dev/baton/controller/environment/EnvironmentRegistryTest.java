@@ -59,6 +59,20 @@ class EnvironmentRegistryTest {
   }
 
   @Test
+  void readKeysExistOnlyOnRequestAndFromLevelTwo() {
+    createEnvironment(registry, "shop");
+    assertThatThrownBy(() -> registry.addKey("shop", ApiKey.Kind.READ))
+        .hasMessageContaining("feature level 2");
+    featureLevel = FeatureGate.SUPPORTED_LEVEL;
+
+    EnvironmentView view = registry.addKey("shop", ApiKey.Kind.READ);
+    assertThat(view.queryKey()).isNull();
+    assertThat(registry.resolveName("shop").keys())
+        .hasSize(3)
+        .contains(new ApiKey(ApiKey.Kind.READ, Secrets.hashSecret(view.readKey())));
+  }
+
+  @Test
   void deletionLeavesATombstoneAndFreesTheName() {
     featureLevel = FeatureGate.SUPPORTED_LEVEL;
     createEnvironment(registry, "shop");

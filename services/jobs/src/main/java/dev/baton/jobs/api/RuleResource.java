@@ -57,17 +57,18 @@ public final class RuleResource {
   /** Serves the rules under {@code basePath}, such as {@code /1/slos}. */
   public void addRoutes(HttpRouter router, String basePath) {
     String collectionPath = basePath + "/{dataset}";
-    router.addRoute("POST", collectionPath, requireKey(this::createRule));
-    router.addRoute("GET", collectionPath, requireKey(this::listRules));
-    router.addRoute("GET", collectionPath + "/{id}", requireKey(this::getRule));
-    router.addRoute("PUT", collectionPath + "/{id}", requireKey(this::replaceRule));
-    router.addRoute("DELETE", collectionPath + "/{id}", requireKey(this::deleteRule));
+    router.addRoute("POST", collectionPath, requireKey(ApiKey.Kind.QUERY, this::createRule));
+    router.addRoute("GET", collectionPath, requireKey(ApiKey.Kind.READ, this::listRules));
+    router.addRoute("GET", collectionPath + "/{id}", requireKey(ApiKey.Kind.READ, this::getRule));
+    router.addRoute(
+        "PUT", collectionPath + "/{id}", requireKey(ApiKey.Kind.QUERY, this::replaceRule));
+    router.addRoute(
+        "DELETE", collectionPath + "/{id}", requireKey(ApiKey.Kind.QUERY, this::deleteRule));
   }
 
   private Function<HttpRequest, HttpResponse> requireKey(
-      BiFunction<Environment, HttpRequest, HttpResponse> handler) {
-    return request ->
-        handler.apply(authenticator.authenticateRequest(request, ApiKey.Kind.QUERY), request);
+      ApiKey.Kind kind, BiFunction<Environment, HttpRequest, HttpResponse> handler) {
+    return request -> handler.apply(authenticator.authenticateRequest(request, kind), request);
   }
 
   private HttpResponse createRule(Environment environment, HttpRequest request) {
