@@ -12,8 +12,10 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
+import dev.baton.common.PeriodicTask;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
+import dev.baton.common.TlsFiles;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.client.MetadataWitness;
@@ -27,6 +29,7 @@ import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.node.NodeStatus;
 import dev.baton.node.WitnessFile;
+import dev.baton.transport.http.CertificateReloader;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
@@ -77,10 +80,11 @@ public final class NodeProcess {
             new Endpoint(configuration.resolveBindHost(), self.rpcEndpoint().port()),
             connection.access().credentials(),
             connection.threads());
+    TlsFiles clientTls = files.findClientTlsFiles();
     HttpServer http =
         HttpServer.start(
             new Endpoint(configuration.resolveBindHost(), self.clientEndpoint().port()),
-            files.findClientTlsFiles(),
+            clientTls,
             NodeThreads.selectForHttp(self.role(), connection.threads()),
             Roles.selectMemoryPlan(self.role()).responses());
     NodeContext node =
@@ -93,6 +97,9 @@ public final class NodeProcess {
             health);
     http.setStartProblems(() -> health.getStatus().problems());
     serveMonitoring(node);
+    if (clientTls != null) {
+      watchCertificate(http, clientTls);
+    }
 
     Roles roles = new Roles(configuration, node, connection, shutdownOrder::push);
     roles.startRole(() -> registerNode(node));
@@ -122,6 +129,22 @@ public final class NodeProcess {
             .stream()
             .toList());
     return witness;
+  }
+
+  private void watchCertificate(HttpServer http, TlsFiles tls) throws IOException {
+    CertificateReloader reloader = new CertificateReloader(http, tls);
+    shutdownOrder.push(
+        new PeriodicTask(
+            "certificate-reload",
+            CertificateReloader.INTERVAL_MS,
+            () -> true,
+            reloader::reloadFiles));
+    health.addConditionSource(() ->
+        reloader
+            .findFault()
+            .map(fault -> new NodeCondition(NodeCondition.Kind.DEGRADED, fault))
+            .stream()
+            .toList());
   }
 
   private void serveMonitoring(NodeContext node) {

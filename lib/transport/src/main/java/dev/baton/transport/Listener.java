@@ -33,6 +33,10 @@ public final class Listener implements Service {
   private final long maxConnectionCount = computeConnectionLimit();
   private final ChannelGroup connections;
   private final Channel serverChannel;
+  private volatile @Nullable SslContext tls;
+
+  /** Kept until the next replacement, because a thread may be about to create a handler from it. */
+  private @Nullable SslContext previousTls;
 
   /** Binds {@code bind}, or throws. {@code addHandlers} sets up each accepted connection. */
   public Listener(
@@ -40,6 +44,7 @@ public final class Listener implements Service {
       @Nullable SslContext tls,
       NetworkThreads threads,
       Consumer<ChannelPipeline> addHandlers) {
+    this.tls = tls;
     connections = new DefaultChannelGroup(threads.selectLoop(), true);
     ChannelFuture bound =
         threads
@@ -57,7 +62,7 @@ public final class Listener implements Service {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    acceptConnection(channel, tls, addHandlers);
+                    acceptConnection(channel, addHandlers);
                   }
                 })
             .bind(bind.toSocketAddress())
@@ -72,6 +77,13 @@ public final class Listener implements Service {
             .eventLoop()
             .scheduleWithFixedDelay(pauses::recordTick, 2, 2, TimeUnit.SECONDS);
     serverChannel.closeFuture().addListener(_ -> ticks.cancel(false));
+  }
+
+  /** Uses {@code replacement} for new connections. Existing ones are not affected. */
+  public synchronized void replaceTls(SslContext replacement) {
+    ReferenceCountUtil.release(previousTls);
+    previousTls = tls;
+    tls = replacement;
   }
 
   /** Stops accepting, sends {@code event} to each connection, and waits for them to close. */
@@ -100,17 +112,17 @@ public final class Listener implements Service {
     return Math.min(MAX_CONNECTION_COUNT, descriptorLimit - descriptorLimit / 10);
   }
 
-  private void acceptConnection(
-      Channel channel, @Nullable SslContext tls, Consumer<ChannelPipeline> addHandlers) {
+  private void acceptConnection(Channel channel, Consumer<ChannelPipeline> addHandlers) {
     if (connections.size() >= maxConnectionCount) {
       channel.close();
       return;
     }
     channel.pipeline().addLast(new StaleConnectionFilter());
-    if (tls != null) {
+    SslContext currentTls = tls;
+    if (currentTls != null) {
       channel
           .pipeline()
-          .addLast(TlsContexts.extendHandshakeTimeout(tls.newHandler(channel.alloc())));
+          .addLast(TlsContexts.extendHandshakeTimeout(currentTls.newHandler(channel.alloc())));
     }
     addHandlers.accept(channel.pipeline());
     connections.add(channel);

@@ -2,6 +2,8 @@ package dev.baton.transport;
 
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.TlsFiles;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
@@ -9,6 +11,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.ReferenceCountUtil;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
@@ -58,6 +63,50 @@ public final class TlsContexts {
             SslContextBuilder.forClient()
                 .keyManager(files.certificate().toFile(), files.privateKey().toFile())
                 .trustManager(files.caCertificate().toFile()));
+  }
+
+  /**
+   * Returns {@code server} if it completes a handshake in memory, and otherwise releases it.
+   * Building a context does not compare the key with the certificate.
+   */
+  public static SslContext requireHandshake(SslContext server, TlsFiles files) {
+    SslContext client =
+        buildContext(
+            files,
+            () ->
+                SslContextBuilder.forClient()
+                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                    .endpointIdentificationAlgorithm(null));
+    SslHandler clientHandler = client.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel serverSide = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel clientSide = new EmbeddedChannel(clientHandler);
+    while (transferMessages(clientSide, serverSide) && transferMessages(serverSide, clientSide)) {}
+    boolean isComplete = clientHandler.handshakeFuture().isSuccess();
+    for (EmbeddedChannel side : List.of(clientSide, serverSide)) {
+      // Removing the handler frees its engine. A failed handshake has already removed it.
+      if (side.pipeline().get(SslHandler.class) != null) {
+        side.pipeline().remove(SslHandler.class);
+      }
+      side.releaseOutbound();
+    }
+    ReferenceCountUtil.release(client);
+    if (!isComplete) {
+      ReferenceCountUtil.release(server);
+      throw new InvalidInputException(
+          "a TLS handshake with "
+              + files.certificate()
+              + " fails; its first certificate must belong to the key");
+    }
+    return server;
+  }
+
+  /** Returns whether there was a message. A failure shows only in the handshake's future. */
+  private static boolean transferMessages(EmbeddedChannel source, EmbeddedChannel destination) {
+    boolean hasMessages = !source.outboundMessages().isEmpty();
+    while (!source.outboundMessages().isEmpty()) {
+      destination.pipeline().fireChannelRead(source.outboundMessages().remove());
+    }
+    return hasMessages;
   }
 
   private static SslContextBuilder createServerBuilder(TlsFiles files) {

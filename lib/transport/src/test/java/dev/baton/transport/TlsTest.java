@@ -10,6 +10,7 @@ import dev.baton.common.MemoryPool;
 import dev.baton.common.TestPorts;
 import dev.baton.common.TlsFiles;
 import dev.baton.common.UnavailableException;
+import dev.baton.transport.http.CertificateReloader;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
 import dev.baton.transport.rpc.Codec;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,44 @@ class TlsTest {
           .allMatch(response -> response.version() == version)
           .extracting(response -> response.body().length)
           .isEqualTo(sizes);
+    }
+  }
+
+  @Test
+  void reloadsARenewedCertificateAndKeepsThePreviousOneInPlaceOfAnInvalidOne() throws Exception {
+    X509Bundle oldAuthority = createAuthority();
+    X509Bundle newAuthority = createAuthority();
+    TlsFiles files = issueFiles(oldAuthority);
+    TlsFiles renewed = issueFiles(newAuthority);
+    try (HttpServer server =
+        HttpServer.start(endpoint, files, threads, MemoryPool.SMALL_RESPONSES)) {
+      CertificateReloader reloader = new CertificateReloader(server, files);
+      Files.delete(files.certificate());
+      reloader.reloadFiles();
+      assertThat(reloader.findFault().orElseThrow()).contains("cannot read");
+
+      // The last text is complete, but the key is still the previous one.
+      String certificate = Files.readString(renewed.certificate());
+      for (String text : List.of("", certificate.substring(0, 100), certificate)) {
+        Files.writeString(files.certificate(), text);
+        reloader.reloadFiles();
+        assertThat(reloader.findFault().orElseThrow()).contains(files.certificate().toString());
+        completeHandshake(oldAuthority);
+      }
+
+      Files.writeString(files.privateKey(), Files.readString(renewed.privateKey()));
+      reloader.reloadFiles();
+      assertThat(reloader.findFault()).isEmpty();
+      completeHandshake(newAuthority);
+    }
+  }
+
+  private void completeHandshake(X509Bundle authority) throws Exception {
+    SSLContext trust = SSLContext.getInstance("TLS");
+    trust.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    try (var socket =
+        (SSLSocket) trust.getSocketFactory().createSocket(endpoint.host(), endpoint.port())) {
+      socket.startHandshake();
     }
   }
 

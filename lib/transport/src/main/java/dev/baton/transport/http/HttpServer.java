@@ -55,6 +55,12 @@ public final class HttpServer implements HttpRouter, Service {
     routes.markComplete();
   }
 
+  /** Presents {@code files} to new connections. If they are invalid, throws and changes nothing. */
+  public void replaceCertificate(TlsFiles files) {
+    listener.replaceTls(
+        TlsContexts.requireHandshake(TlsContexts.createForHttpServer(files), files));
+  }
+
   /** Ends each present connection by {@code Connection: close} on its next response, or GOAWAY. */
   public void requestReconnection() {
     listener.broadcastEvent(ConnectionEvent.RECONNECT);
