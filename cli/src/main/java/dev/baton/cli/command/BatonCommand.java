@@ -34,6 +34,7 @@ public final class BatonCommand {
           EnvironmentCommand.class,
           UsageCommand.class,
           AuditCommand.class,
+          ActionsCommand.class,
           ConsumerCommand.class,
           NodeCommand.class,
           BackupCommand.class,

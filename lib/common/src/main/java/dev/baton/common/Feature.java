@@ -29,6 +29,7 @@ public enum Feature {
   DATASET_IN_BATCH_ID(2),
   NODE_DRAIN(2),
   READ_KEYS(2),
+  ACTION_LOG(2),
 
   EVACUATION(2);
 

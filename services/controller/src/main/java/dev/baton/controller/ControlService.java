@@ -5,6 +5,7 @@ import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.Versioned;
 import dev.baton.controller.abandon.ClusterAbandonment;
+import dev.baton.controller.api.ActionLog;
 import dev.baton.controller.api.AdminRouter;
 import dev.baton.controller.api.ClusterApi;
 import dev.baton.controller.api.DeletionApi;
@@ -108,7 +109,11 @@ public final class ControlService {
         new Trimmer(
             metadata, stores, remover, snapshots, loop::monotonicMs, settings.minRetentionMs());
 
-    AdminRouter router = new AdminRouter(node.http(), settings.adminTokenHash());
+    AdminRouter router =
+        new AdminRouter(
+            node.http(),
+            settings.adminTokenHash(),
+            new ActionLog(metadata, access.watchFeatures(), node.self().name()));
     EnvironmentRegistry environments =
         new EnvironmentRegistry(
             metadata,

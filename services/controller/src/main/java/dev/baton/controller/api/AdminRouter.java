@@ -1,23 +1,33 @@
 package dev.baton.controller.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Secrets;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
+import java.net.URLEncoder;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
-/** Adds routes under {@code /admin} that require the admin token. */
+/** Adds routes under {@code /admin} that require the admin token, and records their actions. */
 public final class AdminRouter {
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)\\.*}");
 
   private final HttpRouter http;
   private final String adminTokenHash;
+  private final ActionLog actions;
 
-  public AdminRouter(HttpRouter http, String adminTokenHash) {
+  public AdminRouter(HttpRouter http, String adminTokenHash, ActionLog actions) {
     this.http = http;
     this.adminTokenHash = adminTokenHash;
+    this.actions = actions;
+    addRoute("GET", "/actions", _ -> actions.listActions());
   }
 
   /** {@code handler} returns a complete {@link HttpResponse}, or the JSON body of a 200. */
@@ -33,10 +43,32 @@ public final class AdminRouter {
                 (token == null ? "missing" : "unknown")
                     + " token: send the admin token in \"Authorization: Bearer\"");
           }
-          Object result = handler.apply(request);
-          return result instanceof HttpResponse response
-              ? response
-              : HttpResponse.ofJson(200, result);
+          int status = 500;
+          try {
+            Object result = handler.apply(request);
+            HttpResponse response =
+                result instanceof HttpResponse complete
+                    ? complete
+                    : HttpResponse.ofJson(200, result);
+            status = response.status();
+            return response;
+          } catch (BatonException e) {
+            status = HttpErrors.toStatus(e);
+            throw e;
+          } finally {
+            if (!method.equals("GET")) {
+              actions.recordAction(method, formatPath(path, request), request.body(), status);
+            }
+          }
         });
+  }
+
+  private static String formatPath(String pattern, HttpRequest request) {
+    return "/admin"
+        + PLACEHOLDER
+            .matcher(pattern)
+            .replaceAll(match ->
+                URLEncoder.encode(request.pathParameter(match.group(1)), UTF_8)
+                    .replace("+", "%20"));
   }
 }

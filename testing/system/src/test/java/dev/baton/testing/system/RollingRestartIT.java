@@ -71,6 +71,9 @@ class RollingRestartIT {
     stopNode(topology.findNode("query-1"));
     runCommand("node", "undrain", "ingest-1", "--dir=" + cluster.getDirectory());
     proxy.waitUntilUp(topology.findNode("ingest-1"));
+    assertThat(cluster.runCommand("actions", "--dir=" + cluster.getDirectory()).output())
+        .containsPattern("200 +POST +/admin/nodes/query-1/drain")
+        .doesNotContain("GET");
     load.waitForAnswers();
 
     List<String> failures = proxy.listFailedRequests().stream().skip(earlierFailureCount).toList();
