@@ -13,11 +13,11 @@ import java.util.stream.Collectors;
 /** Builds the command lines of child JVMs, which run this JVM's Java and class path. */
 public final class NodeCommandLine {
 
-  /** Matches the options of bin/jvm.options. */
+  /** Matches the options of bin/jvm.options, and those for the native libraries of a package. */
   private static final Pattern INHERITED_OPTION =
       Pattern.compile(
           "--(add-opens|add-modules|enable-native-access|sun-misc-unsafe-memory-access)=.*|-Dio\\.netty\\..*"
-              + "|-XX:.*Inline.*");
+              + "|-XX:.*Inline.*|-D(\\w+\\.library\\.path|ZstdNativePath)=.*");
 
   private NodeCommandLine() {}
 
