@@ -55,15 +55,19 @@ public final class BatonCommand {
       // Logback reads this when the first logger is created; client commands stay quiet.
       System.getProperties().putIfAbsent("logback.configurationFile", "logback-server.xml");
     }
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Returns a parser that knows the subcommand of {@code arguments}. */
+  public static CommandLine createCommandLine(String[] arguments) {
     CommandLine commandLine = new CommandLine(new BatonCommand());
     commandLine
         .getCommandSpec()
         .version("Baton " + BatonCommand.class.getPackage().getImplementationVersion());
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-    commandLine
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
-    System.exit(commandLine.execute(arguments));
   }
 
   /**
