@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -86,7 +87,17 @@ final class RangeMoves {
     return totals;
   }
 
+  /** Retries, because the fence of a node that was paused can still cause a takeover. */
   private UsageMethods.PartitionTotals readTotals(int partition) {
+    long deadlineMs = simulation.nowMs() + 5_000;
+    Optional<UsageMethods.PartitionTotals> totals;
+    do {
+      totals = requestTotals(partition);
+    } while (totals.isEmpty() && simulation.nowMs() < deadlineMs);
+    return totals.orElseThrow();
+  }
+
+  private Optional<UsageMethods.PartitionTotals> requestTotals(int partition) {
     CompletableFuture<UsageMethods.TotalsReport> report =
         cluster
             .rpc()
@@ -99,8 +110,7 @@ final class RangeMoves {
     simulation.advanceUntil(20_000, report::isDone);
     return report.resultNow().partitions().stream()
         .filter(totals -> totals.partition() == partition)
-        .findFirst()
-        .orElseThrow();
+        .findFirst();
   }
 
   private void runStep(int maxGapMs) {
