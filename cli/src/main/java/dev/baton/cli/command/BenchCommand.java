@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.bench.Benchmark;
 import dev.baton.bench.BenchmarkReport;
 import dev.baton.bench.BenchmarkSettings;
+import dev.baton.bench.event.EventStyle;
 import dev.baton.bench.load.LoadGenerator;
 import dev.baton.bench.remote.RemoteGenerator;
 import dev.baton.bench.workload.Workload;
@@ -41,15 +42,21 @@ final class BenchCommand implements Callable<Integer> {
   private static final int MIXED_RATE_PER_CORE = 4_000;
 
   /** Three log copies with their journals, and two replicas with space to merge. */
-  private static final int DISK_BYTES_PER_EVENT = 1200;
+  private static final int FIXED_DISK_BYTES_PER_EVENT = 1200;
+
+  private static final int VARIED_DISK_BYTES_PER_EVENT = 2000;
 
   private static final int EXPORT_BUDGET = 200_000;
 
   @Spec private @Nullable CommandSpec specification;
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final SizingOption sizing = new SizingOption();
   @Mixin private final LocalOptions local = new LocalOptions();
 
-  @Option(names = "--workload", paramLabel = "NAME", description = "uniform (default) or fleet.")
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "uniform (default), fleet, incident or wide.")
   private String workloadName = Workload.UNIFORM.name();
 
   @Option(
@@ -61,7 +68,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
-      description = "Least measured time (default: 120 for fleet, 30 for uniform).")
+      description = "Least measured time (default: 30 for uniform, otherwise 120).")
   private @Nullable Integer durationSeconds;
 
   @Option(
@@ -114,7 +121,7 @@ final class BenchCommand implements Callable<Integer> {
               + " must be from 0 to "
               + LoadGenerator.MAX_GENERATOR_COUNT);
     }
-    Workload workload = Workload.parseName(workloadName);
+    Workload workload = sizing.applyTo(Workload.parseName(workloadName));
     int duration = Objects.requireNonNullElse(durationSeconds, workload.isMixed() ? 120 : 30);
     double freeCoreCount =
         Math.max(0.25, Runtime.getRuntime().availableProcessors() - IDLE_CLUSTER_CORE_COUNT);
@@ -122,10 +129,15 @@ final class BenchCommand implements Callable<Integer> {
         (long) (freeCoreCount * (workload.isMixed() ? MIXED_RATE_PER_CORE : UNIFORM_RATE_PER_CORE));
     long freeBytes =
         Files.getFileStore(Path.of(System.getProperty("java.io.tmpdir"))).getUsableSpace();
-    long diskLimit = freeBytes / 2 / DISK_BYTES_PER_EVENT / Math.max(1, warmUpSeconds + duration);
+    int bytesPerEvent =
+        workload.style() == EventStyle.FIXED
+            ? FIXED_DISK_BYTES_PER_EVENT
+            : VARIED_DISK_BYTES_PER_EVENT;
+    long diskLimit = freeBytes / 2 / bytesPerEvent / Math.max(1, warmUpSeconds + duration);
     return new BenchmarkSettings(
         workload,
-        Objects.requireNonNullElse(rate, Math.min(cpuLimit, diskLimit)),
+        Objects.requireNonNullElse(
+            rate, Math.min(cpuLimit, diskLimit) / workload.style().getSizeFactor()),
         warmUpSeconds,
         duration,
         !isSwitchSkipped,

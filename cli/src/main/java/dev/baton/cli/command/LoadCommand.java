@@ -29,11 +29,13 @@ final class LoadCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final SizingOption sizing = new SizingOption();
 
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "demo (default; 100 environments), fleet (30,000) or uniform (1).")
+      description =
+          "demo (default; 100 environments), fleet, incident, wide (30,000) or uniform (1).")
   private String workloadName = Workload.DEMO.name();
 
   @Option(names = "--rate", paramLabel = "N", description = "Events per second (default: 2000).")
@@ -75,7 +77,9 @@ final class LoadCommand implements Callable<Integer> {
       throw new InvalidInputException("--rate " + rate + " must be at least 1");
     }
 
-    WorkloadModel model = new WorkloadModel(Workload.parseName(workloadName));
+    WorkloadModel model =
+        new WorkloadModel(
+            sizing.applyTo(Workload.parseName(workloadName)).withIncidentAt(durationSeconds / 3));
     LoadPlan plan =
         new LoadPlan(
             model.getWorkload(),

@@ -6,6 +6,7 @@ import dev.baton.bench.load.LoadResult;
 import dev.baton.bench.load.LoadSource;
 import dev.baton.bench.load.QueryLoad;
 import dev.baton.bench.remote.RemoteGenerator;
+import dev.baton.bench.workload.Incident;
 import dev.baton.bench.workload.WorkloadModel;
 import dev.baton.client.ApiException;
 import dev.baton.client.ClusterClient;
@@ -43,7 +44,12 @@ public final class Benchmark {
     this.cluster = cluster;
     this.settings = settings;
     this.listener = listener;
-    model = new WorkloadModel(settings.workload());
+    // An incident reaches its peak as the switch starts.
+    model =
+        new WorkloadModel(
+            settings
+                .workload()
+                .withIncidentAt(Math.max(0, settings.getSwitchSecond() - Incident.RAMP_SECONDS)));
     switchRun = new SwitchRun(new Administration(cluster), listener);
     probes = new ProbeTimelines(listener);
   }
@@ -90,7 +96,12 @@ public final class Benchmark {
           VerifierReport verification =
               deployed.verifyLoad(verifier, loads, settings.consumerOutput());
           return new ReportBuilder(interval, loads, queryResult, probes)
-              .buildReport(cluster.file(), plan, verification, GunzipUnit.measureUsPerEvent(model));
+              .buildReport(
+                  cluster.file(),
+                  plan,
+                  verification,
+                  EventSizes.readCluster(cluster),
+                  GunzipUnit.measureUsPerEvent(model));
         }
       }
     } finally {
@@ -110,7 +121,7 @@ public final class Benchmark {
       sleepUntilSecond(originNs, fromSecond);
       CpuSnapshot cpuAtStart = CpuSnapshot.readCluster(cluster);
       listener.onMessage("Warm-up ended");
-      sleepUntilSecond(originNs, fromSecond + settings.durationSeconds() / 3);
+      sleepUntilSecond(originNs, settings.getSwitchSecond());
       SwitchRun.Timing timing = null;
       List<String> failures = new ArrayList<>();
       try {

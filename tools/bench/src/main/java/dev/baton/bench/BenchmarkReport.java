@@ -23,6 +23,8 @@ public record BenchmarkReport(
     Map<String, Double> cpuUsPerEventByRole,
     List<String> nodesWithoutCpu,
     double gunzipUsPerEvent,
+    double logBytesPerEvent,
+    double storedBytesPerEvent,
     double ackP50Ms,
     double ackP99Ms,
     double maxStallMs,
@@ -31,6 +33,8 @@ public record BenchmarkReport(
     @JsonProperty("switch") @Nullable SwitchFigures switchFigures,
     LoadResult.Counts load,
     Queries queries,
+    @Nullable Queries incidentQueries,
+    long otherTenantFailureCount,
     long exportedEventCount,
     int partitionCount,
     long seed,
@@ -58,6 +62,7 @@ public record BenchmarkReport(
 
   public record Queries(
       long answeredCount,
+      long retriedCount,
       long failedCount,
       double p50Ms,
       double p99Ms,
@@ -70,6 +75,7 @@ public record BenchmarkReport(
         Server CPU  %.1f us per event %s; gunzip alone takes %.2f us
         Acks        p50 %.1f ms, p99 %.1f ms, longest %.1f ms; %,d refusals
         Gates       %s in the worst 10 s: p99 of ack %.0f ms, freshness %.0f ms, query %.0f ms, job lag %.0f ms
+        Bytes       %.0f per event in the log, %.0f in a replica
         """
             .formatted(
                 eventsPerSecond,
@@ -89,7 +95,17 @@ public record BenchmarkReport(
                 worstWindow.ackP99Ms,
                 worstWindow.freshnessP99Ms,
                 worstWindow.queryP99Ms,
-                worstWindow.jobLagP99Ms);
+                worstWindow.jobLagP99Ms,
+                logBytesPerEvent,
+                storedBytesPerEvent);
+    if (incidentQueries != null) {
+      figures +=
+          "Incident    %,d queries answered, %,d failed; %,d requests of other tenants failed%n"
+              .formatted(
+                  incidentQueries.answeredCount,
+                  incidentQueries.failedCount,
+                  otherTenantFailureCount);
+    }
     return switchFigures == null
         ? figures
         : figures

@@ -30,6 +30,11 @@ public record BenchmarkSettings(
     requireAtLeast("--duration", durationSeconds, 3);
   }
 
+  /** Counts from the start of the load. */
+  int getSwitchSecond() {
+    return warmUpSeconds + durationSeconds / 3;
+  }
+
   private static void requireAtLeast(String option, long value, long minimum) {
     if (value < minimum) {
       throw new InvalidInputException(option + " " + value + " must be at least " + minimum);

@@ -1,9 +1,7 @@
 package dev.baton.bench;
 
-import dev.baton.client.ApiException;
 import dev.baton.client.ClusterClient;
 import dev.baton.client.ClusterFile;
-import dev.baton.common.UnavailableException;
 import dev.baton.verify.api.ParallelCalls;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,14 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /** The CPU time, user and system, that each server process has used so far. */
 record CpuSnapshot(Map<ClusterFile.Node, Long> cpuNsByNode) {
-  private static final Pattern METRIC =
-      Pattern.compile("^process_cpu_seconds_total(?:\\{.*})? (\\S+)$", Pattern.MULTILINE);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   /**
    * Asks the operating system about a local process, and {@code /metrics} about a remote one. Omits
    * dead nodes.
@@ -51,18 +44,8 @@ record CpuSnapshot(Map<ClusterFile.Node, Long> cpuNsByNode) {
           .flatMap(process -> process.info().totalCpuDuration())
           .map(Duration::toNanos);
     }
-    try {
-      return Optional.ofNullable(node.url())
-          .map(url ->
-              cluster
-                  .connectUrl(url, cluster.file().adminToken())
-                  .withTimeout(TIMEOUT)
-                  .get("/metrics")
-                  .asText())
-          .flatMap(text -> METRIC.matcher(text).results().findFirst())
-          .map(match -> (long) (Double.parseDouble(match.group(1)) * 1e9));
-    } catch (ApiException | UnavailableException _) {
-      return Optional.empty();
-    }
+    return NodeMetrics.readNode(cluster, node)
+        .flatMap(metrics -> metrics.sumSeries("process_cpu_seconds_total"))
+        .map(seconds -> (long) (seconds * 1e9));
   }
 }

@@ -119,9 +119,9 @@ public final class DeployedWorkload {
     for (int index = 0;
         index < model.getWorkload().environmentCount();
         index += share >= 1 ? 1 : 1 + index / 8) {
-      if (share >= 1 || model.getTrafficShare(index) <= remainingShare / 4) {
+      if (share >= 1 || model.getPeakShare(index) <= remainingShare / 4) {
         sample.add(index);
-        remainingShare -= model.getTrafficShare(index);
+        remainingShare -= model.getPeakShare(index);
       }
     }
     return sample;

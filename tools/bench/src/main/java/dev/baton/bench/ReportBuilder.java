@@ -2,6 +2,7 @@ package dev.baton.bench;
 
 import dev.baton.bench.load.LoadPlan;
 import dev.baton.bench.load.LoadResult;
+import dev.baton.bench.load.QueryClient;
 import dev.baton.bench.load.QueryLoad;
 import dev.baton.bench.load.Timeline;
 import dev.baton.client.ClusterFile;
@@ -37,7 +38,11 @@ final class ReportBuilder {
   }
 
   BenchmarkReport buildReport(
-      ClusterFile cluster, LoadPlan plan, VerifierReport verification, double gunzipUsPerEvent) {
+      ClusterFile cluster,
+      LoadPlan plan,
+      VerifierReport verification,
+      EventSizes sizes,
+      double gunzipUsPerEvent) {
     int from = interval.fromSecond();
     int to = interval.toSecond();
     long eventCount = sumSeconds(LoadResult::ackedBySecond, from, to);
@@ -60,7 +65,9 @@ final class ReportBuilder {
         new BenchmarkReport.Gates(
             acks.getWorstWindowP99Ms(from, to),
             probes.getTimeline(Measure.FRESHNESS).getWorstWindowP99Ms(from, to),
-            queries.latency().getWorstWindowP99Ms(from, to),
+            Math.max(
+                queries.base().latency().getWorstWindowP99Ms(from, to),
+                queries.incident().latency().getWorstWindowP99Ms(from, to)),
             probes.getTimeline(Measure.JOB_LAG).getWorstWindowP99Ms(from, to));
     return new BenchmarkReport(
         plan.workload().name(),
@@ -76,6 +83,8 @@ final class ReportBuilder {
             .map(ClusterFile.Node::name)
             .toList(),
         roundFigure(gunzipUsPerEvent),
+        roundFigure(sizes.logBytes()),
+        roundFigure(sizes.storedBytes()),
         acks.getPercentileMs(50, from, to),
         acks.getPercentileMs(99, from, to),
         findMaxStallMs(from, to),
@@ -83,17 +92,27 @@ final class ReportBuilder {
         gates,
         interval.switchTiming() == null ? null : describeSwitch(interval.switchTiming()),
         counts,
-        new BenchmarkReport.Queries(
-            queries.answeredCount(),
-            queries.failedCount(),
-            queries.latency().getPercentileMs(50, from, to),
-            queries.latency().getPercentileMs(99, from, to),
-            queries.firstFailure()),
+        describeQueries(queries.base()),
+        plan.workload().incident() == null ? null : describeQueries(queries.incident()),
+        counts.otherTenantFailureCount()
+            + verification.refusedCount()
+            + queries.base().retriedCount()
+            + queries.base().failedCount(),
         countExportedEvents() + verification.eventCount(),
         cluster.partitionCount(),
         plan.seed(),
         failures,
         verification);
+  }
+
+  private BenchmarkReport.Queries describeQueries(QueryClient.Result result) {
+    return new BenchmarkReport.Queries(
+        result.answeredCount(),
+        result.retriedCount(),
+        result.failedCount(),
+        result.latency().getPercentileMs(50, interval.fromSecond(), interval.toSecond()),
+        result.latency().getPercentileMs(99, interval.fromSecond(), interval.toSecond()),
+        result.firstFailure());
   }
 
   private BenchmarkReport.SwitchFigures describeSwitch(SwitchRun.Timing timing) {

@@ -4,7 +4,8 @@ package dev.baton.bench.event;
 interface BatchEncoder {
   void beginResource(EventDraft event);
 
-  void writeEvent(EventDraft event);
+  /** Writes the current event, and then {@code spanEventCount} span events with the next IDs. */
+  void writeEvent(EventDraft event, int spanEventCount);
 
   void endResource();
 

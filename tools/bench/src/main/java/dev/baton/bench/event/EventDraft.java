@@ -1,5 +1,8 @@
 package dev.baton.bench.event;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** The values of the current event that several fields share. Reused, and owned by one thread. */
@@ -12,8 +15,14 @@ final class EventDraft {
   private static final double MEDIAN_DURATION_US = 20_000;
   private static final long MAX_DURATION_US = 30_000_000;
   private static final long MAX_BATCHING_DELAY_NS = 1_000_000_000;
+  private static final double MIN_LATENESS_NS = 120e9;
+  private static final double MAX_LATENESS_NS = 6 * 3600e9;
 
   final SplittableRandom random;
+  final boolean isJson;
+  final List<Field> attributes = new ArrayList<>();
+  SpanKind kind = SpanKind.HTTP_SERVER;
+  long sendTimeNs;
   ServiceSchema service;
   long id;
   long podId;
@@ -28,7 +37,8 @@ final class EventDraft {
   int routeIndex;
   int statusCode;
 
-  EventDraft(SplittableRandom random, ServiceSchema service) {
+  EventDraft(SplittableRandom random, ServiceSchema service, boolean isJson) {
+    this.isJson = isJson;
     this.random = random;
     this.service = service;
   }
@@ -41,7 +51,8 @@ final class EventDraft {
     spanId = 0;
   }
 
-  void startEvent(long eventId, long sendTimeNs) {
+  void startEvent(long eventId, long batchSendTimeNs) {
+    sendTimeNs = batchSendTimeNs;
     id = eventId;
     boolean isChild = spanId != 0 && random.nextInt(4) == 0;
     parentSpanId = isChild ? spanId : random.nextLong();
@@ -65,6 +76,42 @@ final class EventDraft {
                 (long) (MEDIAN_DURATION_US * Math.exp(1.4 * random.nextGaussian())))
             | 1;
     startTimeNs = (sendTimeNs - durationUs * 1000 - random.nextLong(MAX_BATCHING_DELAY_NS)) | 1;
+    if (service.isVaried() && random.nextInt(10) == 0) {
+      double latenessNs =
+          MIN_LATENESS_NS * Math.pow(MAX_LATENESS_NS / MIN_LATENESS_NS, random.nextDouble());
+      startTimeNs = (startTimeNs - (long) latenessNs) | 1;
+    }
+    attributes.clear();
+    service.getLayout().drawAttributes(this);
+  }
+
+  /** Returns how many span events the current span has. */
+  int drawSpanEventCount() {
+    return service.isVaried() && random.nextInt(25) == 0 ? random.nextInt(1, 4) : 0;
+  }
+
+  /** Moves on to the next event of the current span, which is stored as an event of its own. */
+  void startSpanEvent() {
+    id++;
+    startTimeNs += 2 * random.nextLong(durationUs * 100);
+  }
+
+  /** Returns {@code fields} in the order in which the current service sends them. */
+  List<Field> orderFields(List<Field> fields) {
+    if (!service.hasRandomKeyOrder()) {
+      return fields;
+    }
+    List<Field> shuffled = new ArrayList<>(fields);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+
+  int drawArrayLength() {
+    return 1 + drawSkewedIndex(6);
+  }
+
+  long drawLogUniform(int maxBits) {
+    return random.nextLong(2L << random.nextInt(maxBits));
   }
 
   ServiceSchema.HttpRoute getRoute() {

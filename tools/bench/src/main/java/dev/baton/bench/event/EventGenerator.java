@@ -8,14 +8,15 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Generates batches of realistic spans and log records straight into their wire format, with no
- * object per event. Owned by one thread. For example:
+ * Generates batches of realistic spans and log records straight into their wire format. Owned by
+ * one thread. For example:
  *
  * {@snippet :
  * List<ServiceSchema> services = ServiceSchema.createServices(40, 45, seed);
@@ -27,7 +28,7 @@ public final class EventGenerator {
   /** A larger OTLP batch comes from a collector, which merges the output of several pods. */
   private static final int EVENTS_PER_RESOURCE = 128;
 
-  private static final int MAX_EVENT_BYTES = 1 << 15;
+  private static final int MAX_EVENT_BYTES = 1 << 17;
 
   private final SplittableRandom random;
   private final ByteWriter output = new ByteWriter();
@@ -37,7 +38,7 @@ public final class EventGenerator {
   private final LibdeflateCompressor defaultCompressor =
       new LibdeflateCompressor(LibdeflateCompressor.DEFAULT_LEVEL);
 
-  /** {@code eventCount} is from 1 to 8,192. */
+  /** {@code eventCount} is from 1 to 8,192, and includes span events. */
   public record BatchShape(
       WireFormat format, Signal signal, int eventCount, Compression compression) {
     public BatchShape(WireFormat format, Signal signal, int eventCount, boolean isGzipped) {
@@ -68,24 +69,30 @@ public final class EventGenerator {
     long sendTimeNs = Duration.between(Instant.EPOCH, sendTime).toNanos();
     short[] outcomeKeys = new short[shape.eventCount()];
     long fingerprintSum = 0;
+    for (int index = 0; index < shape.eventCount(); index++) {
+      fingerprintSum += EventIdentity.computeFingerprint(EventIdentity.composeId(id, index));
+    }
     int datasetIndex = random.nextInt(services.size());
-    EventDraft event = new EventDraft(random, services.get(datasetIndex));
+    EventDraft event = new EventDraft(random, services.get(datasetIndex), !isOtlp);
     for (int first = 0; first < shape.eventCount(); first += EVENTS_PER_RESOURCE) {
       int serviceIndex = isOtlp ? random.nextInt(services.size()) : datasetIndex;
       event.startResource(services.get(serviceIndex));
       output.reserveBytes(MAX_EVENT_BYTES);
       encoder.beginResource(event);
-      for (int index = first;
-          index < Math.min(shape.eventCount(), first + EVENTS_PER_RESOURCE);
-          index++) {
+      int end = Math.min(shape.eventCount(), first + EVENTS_PER_RESOURCE);
+      int index = first;
+      while (index < end) {
         event.startEvent(EventIdentity.composeId(id, index), sendTimeNs);
-        output.reserveBytes(MAX_EVENT_BYTES);
-        encoder.writeEvent(event);
-        fingerprintSum += EventIdentity.computeFingerprint(event.id);
-        outcomeKeys[index] =
+        outcomeKeys[index++] =
             (short)
                 (serviceIndex * Outcome.COUNT
                     + Outcome.computeIndex(event.routeIndex, event.statusCode, event.durationUs));
+        int spanEventCount =
+            shape.signal() == Signal.SPANS ? Math.min(event.drawSpanEventCount(), end - index) : 0;
+        Arrays.fill(outcomeKeys, index, index + spanEventCount, GeneratedBatch.NO_OUTCOME);
+        index += spanEventCount;
+        output.reserveBytes(MAX_EVENT_BYTES);
+        encoder.writeEvent(event, spanEventCount);
       }
       encoder.endResource();
     }

@@ -3,9 +3,11 @@ package dev.baton.bench.event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Writes an Events API batch in JSON, with the fields that the same events have in OTLP. */
 final class EventsApiEncoder implements BatchEncoder {
@@ -17,21 +19,33 @@ final class EventsApiEncoder implements BatchEncoder {
             output.writeHex(event.traceIdHigh, 16);
             output.writeHex(event.traceIdLow, 16);
           });
-  private static final List<Field> SPAN_FIELDS =
+  private static final List<Field> FIXED_SPAN_FIELDS =
+      Stream.concat(
+              createSpanFields(Field.ofSkewedChoice("span.kind", "server")).stream(),
+              Stream.of(FieldCatalog.SPAN_MESSAGE))
+          .toList();
+  private static final List<Field> VARIED_SPAN_FIELDS =
+      createSpanFields(
+          Field.ofChoice(
+              "span.kind",
+              event -> event.kind.code() - 1,
+              "internal",
+              "server",
+              "client",
+              "producer",
+              "consumer"));
+  private static final Field ENCLOSING_SPAN_ID =
+      Field.ofHex("trace.parent_id", 16, event -> event.spanId);
+  private static final List<Field> SPAN_EVENT_FIELDS =
       List.of(
           TRACE_ID,
-          Field.ofText("trace.span_id", (event, output) -> output.writeHex(event.spanId, 16)),
-          Field.ofText(
-              "trace.parent_id", (event, output) -> output.writeHex(event.parentSpanId, 16)),
-          FieldCatalog.OPERATION_NAME,
-          FieldCatalog.DURATION,
-          Field.ofSkewedChoice("span.kind", "server"),
-          Field.ofInteger("status_code", EventDraft::getSpanStatus),
-          FieldCatalog.SPAN_MESSAGE);
+          ENCLOSING_SPAN_ID,
+          Field.ofText("name", FieldCatalog::writeSpanEventName),
+          Field.ofSkewedChoice("meta.annotation_type", "span_event"));
   private static final List<Field> LOG_FIELDS =
       List.of(
           TRACE_ID,
-          Field.ofText("trace.parent_id", (event, output) -> output.writeHex(event.spanId, 16)),
+          ENCLOSING_SPAN_ID,
           FieldCatalog.OPERATION_NAME,
           FieldCatalog.DURATION,
           Field.ofChoice("severity_text", event -> event.isError() ? 1 : 0, "INFO", "ERROR"),
@@ -40,12 +54,13 @@ final class EventsApiEncoder implements BatchEncoder {
           FieldCatalog.LOG_BODY);
 
   private final ByteWriter output;
-  private final List<Field> signalFields;
+  private final Signal signal;
+  private final List<Field> fields = new ArrayList<>();
   private final Map<Long, byte[]> prefixBySecond = new HashMap<>();
 
   EventsApiEncoder(ByteWriter output, Signal signal) {
     this.output = output;
-    signalFields = signal == Signal.SPANS ? SPAN_FIELDS : LOG_FIELDS;
+    this.signal = signal;
     output.writeByte('[');
   }
 
@@ -53,21 +68,15 @@ final class EventsApiEncoder implements BatchEncoder {
   public void beginResource(EventDraft event) {}
 
   @Override
-  public void writeEvent(EventDraft event) {
-    output.writeBytes(
-        prefixBySecond.computeIfAbsent(
-            event.startTimeNs / SECOND_NS,
-            second ->
-                ("{\"time\":\"" + Instant.ofEpochSecond(second))
-                    .replace('Z', '.')
-                    .getBytes(UTF_8)));
-    output.writeDecimal(event.startTimeNs % SECOND_NS, 9);
-    output.writeAscii("Z\",\"data\":{");
-    writeFields(signalFields, event);
-    writeFields(event.service.resourceFields(), event);
-    writeFields(event.service.eventFields(), event);
-    output.replaceLastByte('}');
-    output.writeAscii("},");
+  public void writeEvent(EventDraft event, int spanEventCount) {
+    List<Field> spanFields = event.service.isVaried() ? VARIED_SPAN_FIELDS : FIXED_SPAN_FIELDS;
+    fields.addAll(signal == Signal.SPANS ? spanFields : LOG_FIELDS);
+    finishEvent(event.attributes, event);
+    for (int i = 0; i < spanEventCount; i++) {
+      event.startSpanEvent();
+      fields.addAll(SPAN_EVENT_FIELDS);
+      finishEvent(FieldCatalog.SPAN_EVENT_FIELDS, event);
+    }
   }
 
   @Override
@@ -78,19 +87,59 @@ final class EventsApiEncoder implements BatchEncoder {
     output.replaceLastByte(']');
   }
 
-  /** Ends each member with a comma. */
-  private void writeFields(List<Field> fields, EventDraft event) {
-    for (Field field : fields) {
+  private static List<Field> createSpanFields(Field kind) {
+    return List.of(
+        TRACE_ID,
+        Field.ofHex("trace.span_id", 16, event -> event.spanId),
+        Field.ofHex("trace.parent_id", 16, event -> event.parentSpanId),
+        FieldCatalog.OPERATION_NAME,
+        FieldCatalog.DURATION,
+        kind,
+        Field.ofInteger("status_code", EventDraft::getSpanStatus));
+  }
+
+  /** Writes an event of {@link #fields}, the resource's fields and {@code attributes}. */
+  private void finishEvent(List<Field> attributes, EventDraft event) {
+    fields.addAll(event.service.resourceFields());
+    fields.addAll(attributes);
+    output.writeBytes(
+        prefixBySecond.computeIfAbsent(
+            event.startTimeNs / SECOND_NS,
+            second ->
+                ("{\"time\":\"" + Instant.ofEpochSecond(second))
+                    .replace('Z', '.')
+                    .getBytes(UTF_8)));
+    output.writeDecimal(event.startTimeNs % SECOND_NS, 9);
+    output.writeAscii("Z\",\"data\":");
+    writeObject(fields, event);
+    output.writeAscii("},");
+    fields.clear();
+  }
+
+  private void writeObject(List<Field> members, EventDraft event) {
+    output.writeByte('{');
+    for (Field field : event.orderFields(members)) {
       output.writeByte('"');
-      output.writeBytes(field.name());
+      field.writeName(event, output);
       output.writeAscii("\":");
       writeValue(field, event);
       output.writeByte(',');
     }
+    output.replaceLastByte('}');
   }
 
   private void writeValue(Field field, EventDraft event) {
     switch (field) {
+      case Field.Namespaced namespaced -> writeValue(namespaced.field(), event);
+      case Field.Nested nested -> writeObject(nested.members(), event);
+      case Field.Repeated repeated -> {
+        output.writeByte('[');
+        for (int remaining = event.drawArrayLength(); remaining > 0; remaining--) {
+          writeValue(repeated.element(), event);
+          output.writeByte(',');
+        }
+        output.replaceLastByte(']');
+      }
       case Field.Text text -> {
         output.writeByte('"');
         text.writer().accept(event, output);

@@ -2,14 +2,22 @@ package dev.baton.bench.event;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** An attribute and the source of its values. No name or value needs escaping in JSON. */
+/** An attribute and the source of its values. The encoders escape no name or value. */
 sealed interface Field {
   byte[] name();
+
+  default void writeName(EventDraft event, ByteWriter output) {
+    if (this instanceof Namespaced) {
+      output.writeBytes(event.service.fieldPrefix());
+    }
+    output.writeBytes(name());
+  }
 
   record Text(byte[] name, BiConsumer<EventDraft, ByteWriter> writer) implements Field {}
 
@@ -18,6 +26,31 @@ sealed interface Field {
   record Fractional(byte[] name, ToLongFunction<EventDraft> thousandths) implements Field {}
 
   record Flag(byte[] name, Predicate<EventDraft> value) implements Field {}
+
+  /** An array of {@link EventDraft#drawArrayLength} values of {@code element}. */
+  record Repeated(byte[] name, Field element) implements Field {}
+
+  record Nested(byte[] name, List<Field> members) implements Field {}
+
+  /** {@code field}, with the {@link ServiceSchema#fieldPrefix} of its sender before its name. */
+  record Namespaced(Field field) implements Field {
+    @Override
+    public byte[] name() {
+      return field.name();
+    }
+  }
+
+  static Field ofArray(Field element) {
+    return new Repeated(element.name(), element);
+  }
+
+  static Field ofObject(String name, Field... members) {
+    return new Nested(name.getBytes(UTF_8), List.of(members));
+  }
+
+  static Field ofHex(String name, int digitCount, ToLongFunction<EventDraft> value) {
+    return ofText(name, (event, output) -> output.writeHex(value.applyAsLong(event), digitCount));
+  }
 
   static Field ofText(String name, BiConsumer<EventDraft, ByteWriter> writer) {
     return new Text(name.getBytes(UTF_8), writer);

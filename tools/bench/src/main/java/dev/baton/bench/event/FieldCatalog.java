@@ -1,5 +1,7 @@
 package dev.baton.bench.event;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.verify.history.EventIdentity;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,7 +19,7 @@ final class FieldCatalog {
                   + "report review route search session shipment subscription ticket upload vehicle wallet workflow")
               .split(" ", -1));
 
-  /** The attributes that every span and log record has. */
+  /** The attributes of every span and log record in {@link EventStyle#FIXED}. */
   static final List<Field> COMMON_FIELDS =
       List.of(
           Field.ofText(
@@ -28,7 +30,7 @@ final class FieldCatalog {
               (event, output) -> output.writeBytes(event.getRoute().template())),
           Field.ofInteger(Outcome.STATUS_FIELD, event -> event.statusCode),
           Field.ofText("url.full", FieldCatalog::writeUrl),
-          Field.ofInteger("http.response.body.size", event -> drawLogUniform(event, 18)),
+          Field.ofInteger("http.response.body.size", event -> event.drawLogUniform(18)),
           Field.ofText("client.address", FieldCatalog::writeClientAddress),
           Field.ofChoice(
               "user_agent.original",
@@ -61,24 +63,31 @@ final class FieldCatalog {
   /** Is an attribute of a span, and the body of a log record. */
   static final Field SPAN_MESSAGE = Field.ofText("message", FieldCatalog::writeMessage);
 
-  static final Field LOG_BODY = Field.ofText("body", FieldCatalog::writeMessage);
+  static final Field LOG_BODY = Field.ofText("body", FieldCatalog::writeLogBody);
 
   /** What a log record states in attributes because only spans have it built in. */
   static final Field DURATION = Field.ofFraction(Outcome.DURATION_FIELD, event -> event.durationUs);
 
-  static final Field OPERATION_NAME =
-      Field.ofText("name", (event, output) -> output.writeBytes(event.getRoute().operationName()));
+  static final Field OPERATION_NAME = Field.ofText("name", FieldCatalog::writeOperationName);
 
-  private static final List<Function<String, Field>> CUSTOM_FIELD_FACTORIES =
+  static final List<Field> SPAN_EVENT_FIELDS =
+      List.of(
+          getCommonField(EventIdentity.ID_FIELD),
+          getCommonField(EventIdentity.FINGERPRINT_FIELD),
+          SPAN_MESSAGE,
+          new Field.Namespaced(Field.ofInteger("attempt", event -> event.drawLogUniform(3))),
+          new Field.Namespaced(Field.ofFraction("wait_ms", event -> event.drawLogUniform(15))));
+
+  static final List<Function<String, Field>> CUSTOM_FIELD_FACTORIES =
       List.of(
           prefix -> Field.ofInteger(prefix + "id", event -> event.random.nextInt(5_000_000)),
-          prefix -> Field.ofInteger(prefix + "count", event -> drawLogUniform(event, 7)),
+          prefix -> Field.ofInteger(prefix + "count", event -> event.drawLogUniform(7)),
           prefix ->
               Field.ofInteger(
                   prefix + "retry_count", event -> event.isError() ? event.random.nextInt(4) : 0),
-          prefix -> Field.ofInteger(prefix + "size_bytes", event -> drawLogUniform(event, 20)),
-          prefix -> Field.ofFraction(prefix + "amount", event -> 10 * drawLogUniform(event, 16)),
-          prefix -> Field.ofFraction(prefix + "wait_ms", event -> drawLogUniform(event, 15)),
+          prefix -> Field.ofInteger(prefix + "size_bytes", event -> event.drawLogUniform(20)),
+          prefix -> Field.ofFraction(prefix + "amount", event -> 10 * event.drawLogUniform(16)),
+          prefix -> Field.ofFraction(prefix + "wait_ms", event -> event.drawLogUniform(15)),
           prefix -> Field.ofFlag(prefix + "enabled", event -> event.userId % 5 != 0),
           prefix -> Field.ofFlag(prefix + "is_new", event -> event.random.nextInt(8) == 0),
           prefix ->
@@ -110,7 +119,7 @@ final class FieldCatalog {
                   "es-MX",
                   "hi-IN"),
           prefix -> Field.ofNumbered(prefix + "shard", "shard-", event -> event.objectId % 64),
-          prefix -> Field.ofNumbered(prefix + "sku", "SKU-", event -> drawLogUniform(event, 17)));
+          prefix -> Field.ofNumbered(prefix + "sku", "SKU-", event -> event.drawLogUniform(17)));
 
   private FieldCatalog() {}
 
@@ -157,8 +166,28 @@ final class FieldCatalog {
         .toList();
   }
 
-  private static long drawLogUniform(EventDraft event, int maxBits) {
-    return event.random.nextLong(2L << event.random.nextInt(maxBits));
+  static Field getCommonField(String name) {
+    return COMMON_FIELDS.stream()
+        .filter(field -> new String(field.name(), UTF_8).equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static void writeOperationName(EventDraft event, ByteWriter output) {
+    output.writeAscii(event.kind.namePrefix());
+    output.writeBytes(event.getRoute().operationName());
+  }
+
+  static void writeSpanEventName(EventDraft event, ByteWriter output) {
+    output.writeAscii(event.random.nextBoolean() ? "retry scheduled" : "lock acquired");
+  }
+
+  private static void writeLogBody(EventDraft event, ByteWriter output) {
+    if (event.service.isVaried()) {
+      TextTemplates.writeLogMessage(event, output);
+    } else {
+      writeMessage(event, output);
+    }
   }
 
   private static void writeUrl(EventDraft event, ByteWriter output) {
@@ -166,11 +195,11 @@ final class FieldCatalog {
     output.writeDecimal(event.objectId);
     if (event.objectId % 3 == 0) {
       output.writeAscii("?page=");
-      output.writeDecimal(drawLogUniform(event, 6));
+      output.writeDecimal(event.drawLogUniform(6));
     }
   }
 
-  private static void writeClientAddress(EventDraft event, ByteWriter output) {
+  static void writeClientAddress(EventDraft event, ByteWriter output) {
     long address = event.userId * 0x9e3779b1L;
     for (int shift = 24; shift >= 0; shift -= 8) {
       output.writeDecimal((address >>> shift) & 0xff);
@@ -178,7 +207,7 @@ final class FieldCatalog {
     }
   }
 
-  private static void writeMessage(EventDraft event, ByteWriter output) {
+  static void writeMessage(EventDraft event, ByteWriter output) {
     output.writeAscii(
         event.isError() ? "upstream call failed for object " : "request completed for object ");
     output.writeDecimal(event.objectId);

@@ -6,7 +6,7 @@ package dev.baton.bench.event;
  * @param path the request path, for gRPC too
  * @param body the message without gRPC framing
  * @param outcomeKeys for each event, its service's index times {@link Outcome#COUNT} plus its
- *     outcome's index
+ *     outcome's index, or {@link #NO_OUTCOME}
  */
 public record GeneratedBatch(
     long id,
@@ -17,6 +17,9 @@ public record GeneratedBatch(
     boolean isGzipped,
     long fingerprintSum,
     short[] outcomeKeys) {
+  /** The key of a span event, which no rule matches. */
+  public static final short NO_OUTCOME = -1;
+
   public int getEventCount() {
     return outcomeKeys.length;
   }

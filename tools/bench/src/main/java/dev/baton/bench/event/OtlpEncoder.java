@@ -15,7 +15,7 @@ final class OtlpEncoder implements BatchEncoder {
   private static final int RESOURCE_ATTRIBUTES = 1;
   private static final int SPAN_ATTRIBUTES = 9;
   private static final int LOG_ATTRIBUTES = 6;
-  private static final int SPAN_KIND_SERVER = 2;
+  private static final int SPAN_EVENT_ATTRIBUTES = 3;
   private static final int SEVERITY_INFO = 9;
   private static final int SEVERITY_ERROR = 17;
 
@@ -42,10 +42,10 @@ final class OtlpEncoder implements BatchEncoder {
   }
 
   @Override
-  public void writeEvent(EventDraft event) {
+  public void writeEvent(EventDraft event, int spanEventCount) {
     int start = output.beginField(2); // spans
     switch (signal) {
-      case SPANS -> writeSpan(event);
+      case SPANS -> writeSpan(event, spanEventCount);
       case LOGS -> writeLogRecord(event);
     }
     output.endField(start);
@@ -60,19 +60,37 @@ final class OtlpEncoder implements BatchEncoder {
   @Override
   public void endBatch() {}
 
-  private void writeSpan(EventDraft event) {
+  private void writeSpan(EventDraft event, int spanEventCount) {
     writeTraceId(1, event);
     writeSpanId(2, event.spanId);
     writeSpanId(4, event.parentSpanId);
-    output.writeBytesField(5, event.getRoute().operationName());
-    output.writeVarintField(6, SPAN_KIND_SERVER);
+    int nameStart = output.beginField(5);
+    FieldCatalog.writeOperationName(event, output);
+    output.endField(nameStart);
+    output.writeVarintField(6, event.kind.code());
     output.writeFixed64Field(7, event.startTimeNs);
     output.writeFixed64Field(8, event.startTimeNs + event.durationUs * 1000);
-    writeAttributes(SPAN_ATTRIBUTES, event.service.eventFields(), event);
-    writeAttribute(SPAN_ATTRIBUTES, FieldCatalog.SPAN_MESSAGE, event);
+    writeAttributes(SPAN_ATTRIBUTES, event.attributes, event);
+    if (!event.service.isVaried()) {
+      writeAttribute(SPAN_ATTRIBUTES, FieldCatalog.SPAN_MESSAGE, event);
+    }
+    for (int i = 0; i < spanEventCount; i++) {
+      event.startSpanEvent();
+      writeSpanEvent(event);
+    }
     int statusStart = output.beginField(15);
     output.writeVarintField(3, event.getSpanStatus());
     output.endField(statusStart);
+  }
+
+  private void writeSpanEvent(EventDraft event) {
+    int start = output.beginField(11);
+    output.writeFixed64Field(1, event.startTimeNs);
+    int nameStart = output.beginField(2);
+    FieldCatalog.writeSpanEventName(event, output);
+    output.endField(nameStart);
+    writeAttributes(SPAN_EVENT_ATTRIBUTES, FieldCatalog.SPAN_EVENT_FIELDS, event);
+    output.endField(start);
   }
 
   private void writeLogRecord(EventDraft event) {
@@ -80,7 +98,7 @@ final class OtlpEncoder implements BatchEncoder {
     output.writeVarintField(2, event.isError() ? SEVERITY_ERROR : SEVERITY_INFO);
     output.writeBytesField(3, event.isError() ? ERROR : INFO);
     writeValue(5, FieldCatalog.LOG_BODY, event);
-    writeAttributes(LOG_ATTRIBUTES, event.service.eventFields(), event);
+    writeAttributes(LOG_ATTRIBUTES, event.attributes, event);
     writeAttribute(LOG_ATTRIBUTES, FieldCatalog.OPERATION_NAME, event);
     writeAttribute(LOG_ATTRIBUTES, FieldCatalog.DURATION, event);
     writeTraceId(9, event);
@@ -101,14 +119,16 @@ final class OtlpEncoder implements BatchEncoder {
   }
 
   private void writeAttributes(int fieldNumber, List<Field> fields, EventDraft event) {
-    for (Field field : fields) {
+    for (Field field : event.orderFields(fields)) {
       writeAttribute(fieldNumber, field, event);
     }
   }
 
   private void writeAttribute(int fieldNumber, Field field, EventDraft event) {
     int start = output.beginField(fieldNumber);
-    output.writeBytesField(1, field.name());
+    int nameStart = output.beginField(1);
+    field.writeName(event, output);
+    output.endField(nameStart);
     writeValue(2, field, event);
     output.endField(start);
   }
@@ -116,7 +136,25 @@ final class OtlpEncoder implements BatchEncoder {
   /** Writes an {@code AnyValue}. */
   private void writeValue(int fieldNumber, Field field, EventDraft event) {
     int start = output.beginField(fieldNumber);
+    writeValueContents(field, event);
+    output.endField(start);
+  }
+
+  private void writeValueContents(Field field, EventDraft event) {
     switch (field) {
+      case Field.Namespaced namespaced -> writeValueContents(namespaced.field(), event);
+      case Field.Repeated repeated -> {
+        int arrayStart = output.beginField(5);
+        for (int remaining = event.drawArrayLength(); remaining > 0; remaining--) {
+          writeValue(1, repeated.element(), event);
+        }
+        output.endField(arrayStart);
+      }
+      case Field.Nested nested -> {
+        int membersStart = output.beginField(6);
+        writeAttributes(1, nested.members(), event);
+        output.endField(membersStart);
+      }
       case Field.Text text -> {
         int textStart = output.beginField(1);
         text.writer().accept(event, output);
@@ -129,6 +167,5 @@ final class OtlpEncoder implements BatchEncoder {
           output.writeFixed64Field(
               4, Double.doubleToLongBits(fractional.thousandths().applyAsLong(event) / 1000.0));
     }
-    output.endField(start);
   }
 }

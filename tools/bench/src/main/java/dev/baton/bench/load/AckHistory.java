@@ -32,7 +32,9 @@ final class AckHistory {
     eventCount += batch.getEventCount();
     fingerprintSum += batch.fingerprintSum();
     for (short key : batch.outcomeKeys()) {
-      outcomeCounts[key]++;
+      if (key != GeneratedBatch.NO_OUTCOME) {
+        outcomeCounts[key]++;
+      }
     }
   }
 

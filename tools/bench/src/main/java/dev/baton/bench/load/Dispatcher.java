@@ -126,19 +126,19 @@ final class Dispatcher implements Service {
       case IngestReply.Acked acked ->
           recorder.recordAck(delivery, acked.position(), elapsedNs.getAsLong());
       case IngestReply.Rejected rejected ->
-          recorder.recordFailures(
-              1,
+          recorder.recordRejection(
+              delivery,
               node.name()
                   + " answered "
                   + delivery.request().batch().path()
                   + " with "
                   + rejected.description());
       case IngestReply.Refused refused -> {
-        recorder.recordRefusal();
+        recorder.recordRefusal(delivery);
         return Optional.of(refused.retryAfter());
       }
       case null -> {
-        recorder.recordMissingAnswer();
+        recorder.recordMissingAnswer(delivery);
         return Optional.of(Duration.ZERO);
       }
     }

@@ -5,6 +5,7 @@ import dev.baton.bench.event.GeneratedBatch;
 import dev.baton.bench.event.Signal;
 import dev.baton.bench.event.WireFormat;
 import dev.baton.bench.workload.WorkloadModel;
+import dev.baton.bench.workload.WorkloadModel.PlannedBatch;
 import dev.baton.client.ClusterClient;
 import dev.baton.common.Futures;
 import dev.baton.verify.api.Deadline;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +65,11 @@ public final class LoadGenerator implements LoadSource {
     double eventsPerSecond = getEventsPerSecond();
     int threadCount =
         Math.clamp(
-            (long) Math.ceil(eventsPerSecond / EVENTS_PER_SECOND_PER_THREAD),
+            (long)
+                Math.ceil(
+                    eventsPerSecond
+                        * plan.workload().style().getSizeFactor()
+                        / EVENTS_PER_SECOND_PER_THREAD),
             1,
             Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     for (int thread = 0; thread < threadCount; thread++) {
@@ -129,7 +135,10 @@ public final class LoadGenerator implements LoadSource {
           return;
         }
         new Deadline(originNs + dueNs - LEAD_TIME.toNanos()).sleepUntilExpired();
-        generateBatch(generator, random, batchId, dueNs);
+        Optional<PlannedBatch> planned = model.drawBatch(random, dueNs);
+        if (planned.isPresent()) {
+          generateBatch(generator, random, planned.get(), batchId, dueNs);
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -149,15 +158,19 @@ public final class LoadGenerator implements LoadSource {
   }
 
   private void generateBatch(
-      EventGenerator generator, RandomGenerator random, long batchId, long dueNs)
+      EventGenerator generator,
+      RandomGenerator random,
+      PlannedBatch planned,
+      long batchId,
+      long dueNs)
       throws InterruptedException {
-    int environmentIndex = model.drawEnvironment(random);
+    int environmentIndex = planned.environmentIndex();
     GeneratedBatch batch =
         generator.generateBatch(
             batchId,
             model.getServices(environmentIndex),
-            model.drawShape(random),
-            Instant.now().plusNanos(originNs + dueNs - System.nanoTime()));
+            planned.shape(),
+            Instant.now().plusNanos(originNs + dueNs - System.nanoTime()).minus(planned.age()));
     boolean isResent = model.drawResend(random);
     boolean hasSpanIds = batch.signal() == Signal.SPANS && batch.format() != WireFormat.EVENTS_JSON;
     IngestRequest request =

@@ -29,6 +29,7 @@ final class LoadRecorder {
   private long refusedCount;
   private long unansweredCount;
   private long failedCount;
+  private long otherTenantFailureCount;
   private long maxSendDelayNs;
   private long maxHoldNs;
 
@@ -70,12 +71,19 @@ final class LoadRecorder {
     maxHoldNs = Math.max(maxHoldNs, holdNs);
   }
 
-  synchronized void recordRefusal() {
+  synchronized void recordRefusal(Delivery delivery) {
+    countFailedAttempt(delivery);
     refusedCount++;
   }
 
-  synchronized void recordMissingAnswer() {
+  synchronized void recordMissingAnswer(Delivery delivery) {
+    countFailedAttempt(delivery);
     unansweredCount++;
+  }
+
+  synchronized void recordRejection(Delivery delivery, String description) {
+    countFailedAttempt(delivery);
+    recordFailures(1, description);
   }
 
   synchronized void recordFailures(long count, String description) {
@@ -94,6 +102,7 @@ final class LoadRecorder {
         refusedCount,
         unansweredCount,
         failedCount,
+        otherTenantFailureCount,
         TimeUnit.NANOSECONDS.toMillis(maxSendDelayNs),
         TimeUnit.NANOSECONDS.toMillis(maxHoldNs));
   }
@@ -111,6 +120,12 @@ final class LoadRecorder {
             .map(rule -> ledgers.get(rule.environmentIndex()).computeCounts(rule))
             .toList(),
         List.copyOf(failures));
+  }
+
+  private void countFailedAttempt(Delivery delivery) {
+    if (!model.isInIncident(delivery.environmentIndex())) {
+      otherTenantFailureCount++;
+    }
   }
 
   private static int toSecond(long timeNs) {

@@ -29,6 +29,8 @@ public record LoadResult(
    * @param refusedCount attempts that got a retryable status
    * @param unansweredCount attempts that timed out or lost their connection
    * @param failedCount batches that got a non-retryable status, or no ack before the end
+   * @param otherTenantFailureCount attempts without an ack, except those of an incident's
+   *     environments
    * @param maxSendDelayMs how far the generator fell behind its schedule; latencies include this
    * @param maxHoldMs the longest that ready nodes held one attempt, or kept refusing one batch
    */
@@ -40,6 +42,7 @@ public record LoadResult(
       long refusedCount,
       long unansweredCount,
       long failedCount,
+      long otherTenantFailureCount,
       long maxSendDelayMs,
       long maxHoldMs) {
     public Counts mergeWith(Counts other) {
@@ -51,6 +54,7 @@ public record LoadResult(
           refusedCount + other.refusedCount,
           unansweredCount + other.unansweredCount,
           failedCount + other.failedCount,
+          otherTenantFailureCount + other.otherTenantFailureCount,
           Math.max(maxSendDelayMs, other.maxSendDelayMs),
           Math.max(maxHoldMs, other.maxHoldMs));
     }

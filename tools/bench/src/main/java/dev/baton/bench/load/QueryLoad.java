@@ -1,10 +1,9 @@
 package dev.baton.bench.load;
 
 import dev.baton.bench.workload.GeneratedQuery;
+import dev.baton.bench.workload.Incident;
 import dev.baton.bench.workload.WorkloadModel;
-import dev.baton.client.ApiException;
 import dev.baton.common.Service;
-import dev.baton.common.UnavailableException;
 import dev.baton.verify.api.Deadline;
 import dev.baton.verify.api.NodePool;
 import dev.baton.verify.api.TaskGroup;
@@ -12,9 +11,11 @@ import dev.baton.verify.history.TestEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Sends a workload's queries in an open loop, timed from the scheduled send to the answer. */
 public final class QueryLoad implements Service {
@@ -22,81 +23,94 @@ public final class QueryLoad implements Service {
 
   private final WorkloadModel model;
   private final List<TestEnvironment> environments;
-  private final NodePool queryNodes;
   private final long originNs;
-  private final TaskGroup scheduler = new TaskGroup();
+  private final TaskGroup schedulers = new TaskGroup();
   private final TaskGroup queries = new TaskGroup();
-  private final Timeline latency = new Timeline();
-  private final AtomicLong answeredCount = new AtomicLong();
-  private final AtomicLong failedCount = new AtomicLong();
-  private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+  private final QueryClient baseClient;
+  private final QueryClient incidentClient;
 
-  /**
-   * A failed query is one with a non-retryable status, or with no answer within a minute. Its
-   * latency counts as that minute.
-   */
-  public record Result(
-      Timeline latency, long answeredCount, long failedCount, @Nullable String firstFailure) {}
+  /** {@code incident} has all queries on the incident's environments, and {@code base} the rest. */
+  public record Result(QueryClient.Result base, QueryClient.Result incident) {}
 
   /** Starts at {@code originNs} of {@link System#nanoTime}. */
   public QueryLoad(
       WorkloadModel model, List<TestEnvironment> environments, NodePool queryNodes, long originNs) {
     this.model = model;
     this.environments = environments;
-    this.queryNodes = queryNodes;
     this.originNs = originNs;
+    Incident incident = model.getWorkload().incident();
+    Duration timeout = incident == null ? QUERY_TIMEOUT : Incident.QUERY_TIMEOUT;
+    baseClient = new QueryClient(queryNodes, originNs, timeout);
+    incidentClient = new QueryClient(queryNodes, originNs, timeout);
     if (model.getWorkload().queriesPerSecond() > 0) {
-      scheduler.startTask(this::scheduleQueries);
+      startPoissonQueries(
+          0,
+          model.getWorkload().queriesPerSecond(),
+          random -> GeneratedQuery.drawQuery(model, random));
+    }
+    if (incident != null) {
+      startIncidentQueries(TimeUnit.SECONDS.toNanos(incident.startSecond()));
     }
   }
 
   public long getAnsweredCount() {
-    return answeredCount.get();
+    return baseClient.getResult().answeredCount();
   }
 
   public Result finishQueries() {
-    scheduler.close();
+    schedulers.close();
     Deadline deadline = Deadline.after(QUERY_TIMEOUT.multipliedBy(2));
-    scheduler.awaitIdle(deadline);
+    schedulers.awaitIdle(deadline);
     queries.awaitIdle(deadline);
-    return new Result(latency, answeredCount.get(), failedCount.get(), firstFailure.get());
+    return new Result(baseClient.getResult(), incidentClient.getResult());
   }
 
   @Override
   public void close() {
-    scheduler.close();
+    schedulers.close();
     queries.close();
   }
 
-  private void scheduleQueries() {
+  private void startIncidentQueries(long startNs) {
+    startPoissonQueries(
+        startNs,
+        Incident.NEW_QUERIES_PER_SECOND,
+        random -> GeneratedQuery.drawIncidentQuery(model, random));
     SplittableRandom random = new SplittableRandom();
-    for (long nextNs = 0;
-        !Thread.currentThread().isInterrupted();
-        nextNs +=
-            (long) (random.nextExponential() * 1e9 / model.getWorkload().queriesPerSecond())) {
-      long dueNs = nextNs;
-      GeneratedQuery query = GeneratedQuery.drawQuery(model, random);
-      new Deadline(originNs + dueNs).sleepUntilExpired();
-      queries.startTask(() -> runQuery(query, dueNs));
+    long intervalNs = Incident.REFRESH_INTERVAL.toNanos();
+    for (List<GeneratedQuery> dashboard : GeneratedQuery.drawDashboards(model, random)) {
+      startSchedule(startNs + random.nextLong(intervalNs), () -> intervalNs, () -> dashboard);
     }
   }
 
-  private void runQuery(GeneratedQuery query, long dueNs) {
-    TestEnvironment environment = environments.get(query.environmentIndex());
-    try {
-      Deadline.after(QUERY_TIMEOUT)
-          .retryCall(() ->
-              queryNodes
-                  .connectNext(environment)
-                  .withTimeout(QUERY_TIMEOUT)
-                  .postIdempotent(query.path(), query.specification()));
-      latency.addSample(dueNs, System.nanoTime() - originNs);
-      answeredCount.incrementAndGet();
-    } catch (ApiException | UnavailableException e) {
-      latency.addSample(dueNs, dueNs + QUERY_TIMEOUT.toNanos());
-      failedCount.incrementAndGet();
-      firstFailure.compareAndSet(
-          null, environment + ": " + query.specification() + ": " + e.getMessage());
-    }
+  private void startPoissonQueries(
+      long startNs, int queriesPerSecond, Function<RandomGenerator, GeneratedQuery> drawQuery) {
+    SplittableRandom random = new SplittableRandom();
+    startSchedule(
+        startNs,
+        () -> (long) (random.nextExponential() * 1e9 / queriesPerSecond),
+        () -> List.of(drawQuery.apply(random)));
+  }
+
+  private void startSchedule(
+      long startNs, LongSupplier nextGapNs, Supplier<List<GeneratedQuery>> nextQueries) {
+    schedulers.startTask(() -> {
+      for (long dueNs = startNs; ; dueNs += nextGapNs.getAsLong()) {
+        List<GeneratedQuery> dueQueries = nextQueries.get();
+        new Deadline(originNs + dueNs).sleepUntilExpired();
+        if (Thread.currentThread().isInterrupted()) {
+          return;
+        }
+        for (GeneratedQuery query : dueQueries) {
+          startQuery(query, dueNs);
+        }
+      }
+    });
+  }
+
+  private void startQuery(GeneratedQuery query, long dueNs) {
+    QueryClient client = model.isInIncident(query.environmentIndex()) ? incidentClient : baseClient;
+    queries.startTask(
+        () -> client.runQuery(environments.get(query.environmentIndex()), query, dueNs));
   }
 }

@@ -1,16 +1,22 @@
 package dev.baton.bench.workload;
 
+import static dev.baton.bench.event.Sampling.drawElement;
+
 import dev.baton.bench.event.Outcome;
 import dev.baton.bench.event.ServiceSchema;
 import dev.baton.verify.api.RuleHandle;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A query over the last 15 minutes on random fields of a random environment. */
+/** A query on random fields. */
 public record GeneratedQuery(int environmentIndex, String path, Map<String, Object> specification) {
-  private static final int TIME_RANGE_SECONDS = 900;
+  private static final Duration BASE_RANGE = Duration.ofMinutes(15);
   private static final List<String> OPERATIONS = List.of("SUM", "AVG", "MAX", "P50", "P99");
 
   /** Half of the queries pick the environment by traffic, and a quarter span all its datasets. */
@@ -19,9 +25,18 @@ public record GeneratedQuery(int environmentIndex, String path, Map<String, Obje
         random.nextBoolean()
             ? model.drawEnvironment(random)
             : random.nextInt(model.getWorkload().environmentCount());
+    return drawQuery(model, environmentIndex, BASE_RANGE, List.of(), random);
+  }
+
+  private static GeneratedQuery drawQuery(
+      WorkloadModel model,
+      int environmentIndex,
+      Duration range,
+      List<Map<String, Object>> userFilters,
+      RandomGenerator random) {
     ServiceSchema service = drawElement(model.getServices(environmentIndex), random);
     Map<String, Object> specification = new HashMap<>();
-    specification.put("time_range", TIME_RANGE_SECONDS);
+    specification.put("time_range", range.toSeconds());
     specification.put(
         "calculations",
         List.of(
@@ -31,7 +46,9 @@ public record GeneratedQuery(int environmentIndex, String path, Map<String, Obje
                 drawElement(OPERATIONS, random),
                 "column",
                 drawElement(service.listNumericFields(), random))));
-    specification.put("filters", drawFilters(service, random));
+    specification.put(
+        "filters",
+        Stream.concat(drawFilters(service, random).stream(), userFilters.stream()).toList());
     if (random.nextBoolean()) {
       specification.put("breakdowns", List.of(drawElement(service.listTextFields(), random)));
       specification.put("limit", 100);
@@ -43,6 +60,36 @@ public record GeneratedQuery(int environmentIndex, String path, Map<String, Obje
         environmentIndex,
         "/1/query/" + (random.nextInt(4) == 0 ? "__all__" : service.name()),
         specification);
+  }
+
+  public static GeneratedQuery drawIncidentQuery(WorkloadModel model, RandomGenerator random) {
+    return drawQuery(
+        model, Incident.SURGE_ENVIRONMENT_INDEX, Incident.QUERY_RANGE, List.of(), random);
+  }
+
+  /**
+   * Returns the panels of each user. All have the same dashboard, and every second user adds to all
+   * its panels a filter that no other user has.
+   */
+  public static List<List<GeneratedQuery>> drawDashboards(
+      WorkloadModel model, RandomGenerator random) {
+    long panelSeed = random.nextLong();
+    return IntStream.range(0, Incident.USER_COUNT)
+        .mapToObj(user -> drawDashboard(model, user, new SplittableRandom(panelSeed)))
+        .toList();
+  }
+
+  private static List<GeneratedQuery> drawDashboard(
+      WorkloadModel model, int userIndex, RandomGenerator random) {
+    List<Map<String, Object>> filters =
+        userIndex % 2 == 0
+            ? List.of()
+            : List.of(RuleHandle.defineFilter(Outcome.DURATION_FIELD, ">", userIndex));
+    return Stream.generate(() ->
+            drawQuery(
+                model, Incident.SURGE_ENVIRONMENT_INDEX, Incident.QUERY_RANGE, filters, random))
+        .limit(Incident.PANEL_COUNT)
+        .toList();
   }
 
   private static List<Map<String, Object>> drawFilters(
@@ -67,9 +114,5 @@ public record GeneratedQuery(int environmentIndex, String path, Map<String, Obje
                   Integer.toString(random.nextInt(100))));
       default -> List.of();
     };
-  }
-
-  private static <T> T drawElement(List<T> elements, RandomGenerator random) {
-    return elements.get(random.nextInt(elements.size()));
   }
 }

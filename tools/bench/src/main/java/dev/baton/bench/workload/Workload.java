@@ -1,7 +1,9 @@
 package dev.baton.bench.workload;
 
+import dev.baton.bench.event.EventStyle;
 import dev.baton.common.InvalidInputException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a workload, apart from its rate.
@@ -16,19 +18,64 @@ public record Workload(
     boolean isMixed,
     int queriesPerSecond,
     int triggerCount,
-    int sloCount) {
-  public static final Workload FLEET = new Workload("fleet", 256, 30_000, true, 40, 20_000, 5_000);
-  public static final Workload UNIFORM = new Workload("uniform", 8, 1, false, 0, 1, 1);
+    int sloCount,
+    EventStyle style,
+    Sizing sizing,
+    @Nullable Incident incident) {
+  public static final Workload FLEET = defineFleet("fleet", EventStyle.VARIED, null);
+  public static final Workload INCIDENT =
+      defineFleet("incident", EventStyle.VARIED, new Incident(0));
+  public static final Workload WIDE = defineFleet("wide", EventStyle.WIDE, null);
+  public static final Workload UNIFORM =
+      new Workload("uniform", 8, 1, false, 0, 1, 1, EventStyle.FIXED, Sizing.BASE, null);
 
-  /** The shape of {@link #FLEET} at a size that starts in seconds. */
-  public static final Workload DEMO = new Workload("demo", 16, 100, true, 5, 40, 10);
+  /** The batches of {@link #FLEET} with fixed events, at a size that starts in seconds. */
+  public static final Workload DEMO =
+      new Workload("demo", 16, 100, true, 5, 40, 10, EventStyle.FIXED, Sizing.BASE, null);
+
+  /** Who chooses the partitions of each environment. */
+  public enum Sizing {
+    /** Baton does, during the run. */
+    AUTO,
+    /** The generator does, from the traffic without an incident. */
+    BASE,
+    /** The generator does, from the highest traffic of the run. */
+    PEAK
+  }
 
   public static Workload parseName(String name) {
-    return Stream.of(FLEET, UNIFORM, DEMO)
+    return Stream.of(FLEET, INCIDENT, WIDE, UNIFORM, DEMO)
         .filter(workload -> workload.name.equalsIgnoreCase(name.strip()))
         .findFirst()
         .orElseThrow(() ->
             new InvalidInputException(
-                "--workload \"" + name + "\" must be fleet, uniform or demo"));
+                "--workload \"" + name + "\" must be fleet, incident, wide, uniform or demo"));
+  }
+
+  public Workload withSizing(Sizing newSizing) {
+    return copyWith(newSizing, incident);
+  }
+
+  /** Has no effect on a workload without an incident. */
+  public Workload withIncidentAt(int startSecond) {
+    return incident == null ? this : copyWith(sizing, new Incident(startSecond));
+  }
+
+  private Workload copyWith(Sizing newSizing, @Nullable Incident newIncident) {
+    return new Workload(
+        name,
+        partitionCount,
+        environmentCount,
+        isMixed,
+        queriesPerSecond,
+        triggerCount,
+        sloCount,
+        style,
+        newSizing,
+        newIncident);
+  }
+
+  private static Workload defineFleet(String name, EventStyle style, @Nullable Incident incident) {
+    return new Workload(name, 256, 30_000, true, 40, 20_000, 5_000, style, Sizing.AUTO, incident);
   }
 }

@@ -2,14 +2,18 @@ package dev.baton.bench.workload;
 
 import dev.baton.bench.event.Compression;
 import dev.baton.bench.event.EventGenerator.BatchShape;
+import dev.baton.bench.event.EventStyle;
 import dev.baton.bench.event.ServiceSchema;
 import dev.baton.bench.event.Signal;
 import dev.baton.bench.event.WireFormat;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The customers of a workload: weights, schemas and rules. Equal for equal seeds, and immutable.
@@ -25,19 +29,8 @@ public final class WorkloadModel {
   /** No environment puts more than this share of the mean partition load on one partition. */
   private static final double MAX_SHARE_OF_PARTITION = 0.25;
 
-  // Small batch sizes are log-normal; with the cap, this sigma gives the mean.
-  private static final double SMALL_MEDIAN = 10;
-  private static final double SMALL_MEAN = 30;
-  private static final double SMALL_SIGMA = 1.53;
-  private static final int SMALL_MAX = 512;
-  private static final int MEDIUM_MIN = 100;
-  private static final int MEDIUM_MAX = 1000;
-  private static final int LARGE_SIZE = 8192;
-
-  // Requests per event of each size class: its share of the events over its mean size.
-  private static final double SMALL_WEIGHT = 0.25 / SMALL_MEAN;
-  private static final double MEDIUM_WEIGHT = 0.70 / ((MEDIUM_MIN + MEDIUM_MAX) / 2.0);
-  private static final double TOTAL_WEIGHT = SMALL_WEIGHT + MEDIUM_WEIGHT + 0.05 / LARGE_SIZE;
+  /** A batch to generate, whose events ended {@code age} before it is sent. */
+  public record PlannedBatch(int environmentIndex, BatchShape shape, Duration age) {}
 
   private final Workload workload;
   private final long seed;
@@ -89,14 +82,54 @@ public final class WorkloadModel {
     return traffic.getShare(environmentIndex);
   }
 
-  public int computePartitionCount(int environmentIndex, int clusterPartitionCount) {
+  /** Returns the highest share of the full rate that an environment has during the run. */
+  public double getPeakShare(int environmentIndex) {
+    return workload.incident() == null
+        ? getTrafficShare(environmentIndex)
+        : Incident.BASE_SHARE * getTrafficShare(environmentIndex)
+            + Incident.getAddedShare(environmentIndex);
+  }
+
+  public boolean isInIncident(int environmentIndex) {
+    return workload.incident() != null && Incident.getAddedShare(environmentIndex) > 0;
+  }
+
+  /** Returns null if Baton chooses the partitions. */
+  public @Nullable Integer computePartitionCount(int environmentIndex, int clusterPartitionCount) {
+    if (workload.sizing() == Workload.Sizing.AUTO) {
+      return null;
+    }
+    double share =
+        workload.sizing() == Workload.Sizing.PEAK
+            ? getPeakShare(environmentIndex)
+            : getTrafficShare(environmentIndex);
     return (int)
         Math.min(
             clusterPartitionCount,
-            Math.ceil(
-                getTrafficShare(environmentIndex)
-                    * clusterPartitionCount
-                    / MAX_SHARE_OF_PARTITION));
+            Math.ceil(share * clusterPartitionCount / MAX_SHARE_OF_PARTITION));
+  }
+
+  /**
+   * Draws what an arrival at the full rate sends, {@code elapsedNs} after the start of the load. It
+   * sends nothing if it belongs to the part of an incident that has not begun.
+   */
+  public Optional<PlannedBatch> drawBatch(RandomGenerator random, long elapsedNs) {
+    Incident incident = workload.incident();
+    if (incident == null || random.nextDouble() < Incident.BASE_SHARE) {
+      return Optional.of(
+          new PlannedBatch(drawEnvironment(random), drawShape(random), Duration.ZERO));
+    }
+    if (random.nextDouble() >= incident.computeIntensity(elapsedNs)) {
+      return Optional.empty();
+    }
+    BatchShape shape = drawShape(random);
+    if (random.nextDouble(Incident.SURGE_SHARE + Incident.BACKFILL_SHARE) < Incident.SURGE_SHARE) {
+      return Optional.of(new PlannedBatch(Incident.SURGE_ENVIRONMENT_INDEX, shape, Duration.ZERO));
+    }
+    BatchShape logs =
+        new BatchShape(shape.format(), Signal.LOGS, shape.eventCount(), shape.compression());
+    return Optional.of(
+        new PlannedBatch(Incident.BACKFILL_ENVIRONMENT_INDEX, logs, Incident.BACKFILL_AGE));
   }
 
   public int drawEnvironment(RandomGenerator random) {
@@ -104,7 +137,7 @@ public final class WorkloadModel {
   }
 
   public double getMeanBatchSize() {
-    return workload.isMixed() ? 1 / TOTAL_WEIGHT : UNIFORM_SHAPE.eventCount();
+    return workload.isMixed() ? getBatchMix().getMeanSize() : UNIFORM_SHAPE.eventCount();
   }
 
   public boolean drawResend(RandomGenerator random) {
@@ -112,33 +145,11 @@ public final class WorkloadModel {
   }
 
   public BatchShape drawShape(RandomGenerator random) {
-    if (!workload.isMixed()) {
-      return UNIFORM_SHAPE;
-    }
-    int formatPercentile = random.nextInt(100);
-    WireFormat format =
-        formatPercentile < 35
-            ? WireFormat.OTLP_GRPC
-            : formatPercentile < 70 ? WireFormat.OTLP_HTTP : WireFormat.EVENTS_JSON;
-    Signal signal = random.nextInt(4) == 0 ? Signal.LOGS : Signal.SPANS;
-    double sizeClass = random.nextDouble(TOTAL_WEIGHT);
-    if (sizeClass < SMALL_WEIGHT) {
-      return new BatchShape(
-          format,
-          signal,
-          Math.clamp(
-              Math.round(SMALL_MEDIAN * Math.exp(SMALL_SIGMA * random.nextGaussian())),
-              1,
-              SMALL_MAX),
-          Compression.NONE);
-    }
-    return new BatchShape(
-        format,
-        signal,
-        sizeClass < SMALL_WEIGHT + MEDIUM_WEIGHT
-            ? random.nextInt(MEDIUM_MIN, MEDIUM_MAX + 1)
-            : LARGE_SIZE,
-        Compression.GZIP_FASTEST);
+    return workload.isMixed() ? getBatchMix().drawShape(random) : UNIFORM_SHAPE;
+  }
+
+  private BatchMix getBatchMix() {
+    return workload.style() == EventStyle.WIDE ? BatchMix.WIDE : BatchMix.FLEET;
   }
 
   private List<ServiceSchema> createServices(int environmentIndex, RandomGenerator random) {
@@ -146,12 +157,13 @@ public final class WorkloadModel {
         (int)
             Math.min(
                 MAX_SERVICE_COUNT, Math.ceil(150 * Math.sqrt(getTrafficShare(environmentIndex))));
-    // From 40 to 60 fields, with a mean of 45.
+    // Fixed events have from 40 to 60 fields, with a mean of 45.
     int fieldCount =
         workload.isMixed()
             ? ServiceSchema.BASE_FIELD_COUNT + (int) (21 * StrictMath.pow(random.nextDouble(), 3))
             : UNIFORM_FIELD_COUNT;
-    return ServiceSchema.createServices(serviceCount, fieldCount, random.nextLong());
+    return ServiceSchema.createServices(
+        serviceCount, workload.style(), fieldCount, random.nextLong());
   }
 
   private GeneratedRule createRule(int environmentIndex, boolean isSlo, RandomGenerator random) {

@@ -1,0 +1,34 @@
+package dev.baton.bench;
+
+import dev.baton.client.ApiException;
+import dev.baton.client.ClusterClient;
+import dev.baton.client.ClusterFile;
+import dev.baton.common.UnavailableException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** One node's answer to {@code GET /metrics}. */
+record NodeMetrics(String text) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Returns nothing if the node does not answer. */
+  static Optional<NodeMetrics> readNode(ClusterClient cluster, ClusterFile.Node node) {
+    try {
+      return Optional.ofNullable(node.url())
+          .map(url -> cluster.connectUrl(url, cluster.file().adminToken()).withTimeout(TIMEOUT))
+          .map(client -> new NodeMetrics(client.get("/metrics").asText()));
+    } catch (ApiException | UnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the sum over all label values, or nothing if the node lacks metric {@code name}. */
+  Optional<Double> sumSeries(String name) {
+    return Pattern.compile("^" + name + "(?:\\{.*})? (\\S+)$", Pattern.MULTILINE)
+        .matcher(text)
+        .results()
+        .map(match -> Double.parseDouble(match.group(1)))
+        .reduce(Double::sum);
+  }
+}
