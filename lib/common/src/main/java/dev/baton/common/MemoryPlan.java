@@ -33,6 +33,7 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
           Set.of(
               MemoryPool.API_REQUESTS,
               MemoryPool.REPLICA_BATCHES,
+              MemoryPool.READ_AHEAD,
               MemoryPool.MERGES,
               MemoryPool.SCANS,
               MemoryPool.QUERIES));
@@ -47,6 +48,7 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
               MemoryPool.RULE_SNAPSHOTS,
               MemoryPool.RULE_RESULTS,
               MemoryPool.DEFERRED_BATCHES,
+              MemoryPool.READ_AHEAD,
               MemoryPool.NOTIFICATION_REQUESTS));
 
   public static final MemoryPlan CONTROLLER =

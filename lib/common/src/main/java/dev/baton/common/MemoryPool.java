@@ -28,7 +28,9 @@ public enum MemoryPool {
   JOURNAL_BUFFER(25),
 
   /** Half for unflushed batches, and half for flushed ones that queries still read. */
-  REPLICA_BATCHES(32),
+  REPLICA_BATCHES(30),
+  /** Log records that readers with a backlog have requested ahead of their position. */
+  READ_AHEAD(2),
   /** The definitions, windows and undelivered notifications of all rules. */
   RULE_STATE(32),
   /** The encoded copy of that state while a snapshot is written or read. */
@@ -36,7 +38,7 @@ public enum MemoryPool {
   /** Results of rules that workers have not committed. */
   RULE_RESULTS(6),
   /** Batches that are read again to apply costly rules. */
-  DEFERRED_BATCHES(10),
+  DEFERRED_BATCHES(8),
   /** Requests to the recipients of alerts. */
   NOTIFICATION_REQUESTS(6),
   /** Merges of data files. */

@@ -20,6 +20,7 @@ import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.read.PartitionReader;
+import dev.baton.log.read.ReadAheadBudget;
 import dev.baton.log.read.ReadScheduler;
 import dev.baton.log.read.ReaderContext;
 import dev.baton.log.route.Route;
@@ -90,7 +91,8 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
             new MetadataRouteStore(cluster.metadata(), routes, features),
             new TailPoller(loop, transport, directory, readerLookup),
             this::readRetainedRecords,
-            new ReadScheduler(loop));
+            new ReadScheduler(loop),
+            new ReadAheadBudget(MemoryPool.READ_AHEAD.limitBytes()));
     this.routeSubscription =
         routes.addListener(key ->
             loop.execute(() ->

@@ -49,17 +49,31 @@ final class LedgerReader implements SegmentReader {
   public CompletableFuture<List<SegmentRecord>> readRecords(
       long fromOffset, long endOffset, int maxBytes) {
     long startMs = ThreadEventLoop.readMonotonicMs();
-    EntryRange range =
-        new EntryRange(ledgerId, fromOffset, endOffset, maxBytes, startMs < recentUntilMs);
+    return readRange(fromOffset, endOffset, maxBytes)
+        .thenApply(records -> {
+          if (fromOffset + records.size() == endOffset) {
+            recentUntilMs = startMs + RECENT_MS;
+          }
+          return records;
+        });
+  }
+
+  @Override
+  public boolean prefersConcurrentReads() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<List<SegmentRecord>> readRange(
+      long fromOffset, long endOffset, int maxBytes) {
+    boolean isRecent = ThreadEventLoop.readMonotonicMs() < recentUntilMs;
+    EntryRange range = new EntryRange(ledgerId, fromOffset, endOffset, maxBytes, isRecent);
     return reads
         .readEntries(listBookies(), range)
         .thenApply(entries -> {
           if (entries.isEmpty()) {
             throw new LogMismatchException(
                 "no log server has offset " + fromOffset + " of segment " + id);
-          }
-          if (fromOffset + entries.size() == endOffset) {
-            recentUntilMs = startMs + RECENT_MS;
           }
           return entries.stream()
               .map(entry -> new SegmentRecord(entry.offset(), entry.payload()))

@@ -282,6 +282,7 @@ public final class PartitionReader implements PartitionCursor {
     terminalFailure = failure;
     subscription.cancel();
     timer.cancel();
+    fetcher.releaseMemory();
     chain.disconnectBelow(Integer.MAX_VALUE);
     if (pendingRead != null) {
       pendingRead.completeExceptionally(failure);

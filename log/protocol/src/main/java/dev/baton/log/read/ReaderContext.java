@@ -11,4 +11,5 @@ public record ReaderContext(
     RouteStore routes,
     TailSource tails,
     RetainedRecordSource retainedRecords,
-    ReadScheduler scheduler) {}
+    ReadScheduler scheduler,
+    ReadAheadBudget readAheadBudget) {}

@@ -10,7 +10,6 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentCopy;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
-import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,6 +38,7 @@ final class RecordFetcher {
   private final ReaderContext context;
   private final SegmentChain chain;
   private final int maxBytes;
+  private final ReadPipeline pipeline;
   private @Nullable Fetch latest;
 
   /** The ended segment whose last read another source answered before its log cluster. */
@@ -48,6 +48,13 @@ final class RecordFetcher {
     this.context = context;
     this.chain = chain;
     this.maxBytes = maxBytes;
+    this.pipeline =
+        new ReadPipeline(
+            context.loop(),
+            context.scheduler(),
+            context.readAheadBudget(),
+            chain::connectTo,
+            maxBytes);
   }
 
   CompletableFuture<List<SegmentRecord>> fetchRecords(
@@ -63,6 +70,10 @@ final class RecordFetcher {
     if (latest != null && context.loop().monotonicMs() - latest.lastStartMs >= HEDGE_DELAY_MS) {
       latest.tryNextSource();
     }
+  }
+
+  void releaseMemory() {
+    pipeline.discardReads();
   }
 
   private final class Fetch {
@@ -119,14 +130,7 @@ final class RecordFetcher {
 
     private CompletableFuture<List<SegmentRecord>> readFrom(Source source) {
       return switch (source) {
-        case LOG_CLUSTER -> {
-          CompletableFuture<SegmentReader> connection = chain.connectTo(segment);
-          yield scheduleRead(
-              segment.logCluster(),
-              () ->
-                  connection.thenCompose(
-                      reader -> reader.readRecords(fromOffset, endOffset, maxBytes)));
-        }
+        case LOG_CLUSTER -> pipeline.readRecords(segment, fromOffset, endOffset, isCatchingUp);
         case COPY -> {
           SegmentCopy copy = requireNonNull(segment.copy());
           yield scheduleRead(copy.logCluster(), () -> readCopy(copy));
@@ -166,6 +170,7 @@ final class RecordFetcher {
         return;
       }
       if (source != Source.LOG_CLUSTER) {
+        pipeline.discardReads();
         // A reader permits one call at a time, and its call may still be outstanding.
         chain.disconnectBelow(segment.id().epoch() + 1);
       }

@@ -142,6 +142,17 @@ public final class CloseSafeSegmentStore implements SegmentStore {
     }
 
     @Override
+    public boolean prefersConcurrentReads() {
+      return reader.prefersConcurrentReads();
+    }
+
+    @Override
+    public CompletableFuture<List<SegmentRecord>> readRange(
+        long fromOffset, long endOffset, int maxBytes) {
+      return guardCall(() -> reader.readRange(fromOffset, endOffset, maxBytes));
+    }
+
+    @Override
     public CompletableFuture<Long> readConfirmedEnd(long knownEnd) {
       return guardCall(() -> reader.readConfirmedEnd(knownEnd));
     }

@@ -4,7 +4,7 @@ import dev.baton.common.Service;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the confirmed records of one segment, with at most one call outstanding. */
+/** Reads the confirmed records of one segment. Only {@link #readRange} may overlap other calls. */
 public interface SegmentReader extends Service {
   /**
    * Returns consecutive records from {@code fromOffset} and below {@code endOffset}: at least one,
@@ -16,6 +16,20 @@ public interface SegmentReader extends Service {
    *     or from {@link #readConfirmedEnd}
    */
   CompletableFuture<List<SegmentRecord>> readRecords(long fromOffset, long endOffset, int maxBytes);
+
+  /** Returns whether concurrent calls of {@link #readRange} are faster than one read at a time. */
+  default boolean prefersConcurrentReads() {
+    return false;
+  }
+
+  /**
+   * Like {@link #readRecords}, for any offsets below a confirmed end. If the range has no record,
+   * it returns none or fails with {@code LogMismatchException}, which then proves nothing.
+   */
+  default CompletableFuture<List<SegmentRecord>> readRange(
+      long fromOffset, long endOffset, int maxBytes) {
+    return readRecords(fromOffset, endOffset, maxBytes);
+  }
 
   /**
    * Asks the cluster, without fencing, for an end below which all records are confirmed. It may lag

@@ -257,6 +257,11 @@ public final class SimulatedLogCluster {
     }
 
     @Override
+    public boolean prefersConcurrentReads() {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<Long> readConfirmedEnd(long knownEnd) {
       return client.call(() ->
           store
