@@ -1,0 +1,52 @@
+# A second review for data loss
+
+A model that wrote none of the changes after 0.1.0 read them. At each deletion, denial, vote and identity it asked what one damaged
+disk or one wrong command could do. It used unit tests and fixtures, and injected no fault into a cluster by itself.
+
+## Changes to fault tests
+
+| Test | Verdict |
+| --- | --- |
+| `BacklogIT`, recovery time | As strict: 88 s of 120 at an imposed capacity, against 46 to 114 s with the calibration. |
+| `BacklogIT`, freshness | **Loosened.** The throttle parks threads, so replicas had idle cores. Without it the saturation lasted 7 s, against a bound of 60 s. The test now adds a minute of overload. |
+| `ReplicaSetTest` | Two cases were removed inside a feature commit. `ReplicaRepairTest` has a stricter form of one. The other, deleting corrupt files to make space, went with that behavior. |
+| `SwitchOperationsIT`, `SwitchSimulationTest` | They expect a pause until the operator resumes, which is the new behavior. The first now also applies the time bounds while the target is dead. |
+| `SwitchInvariants`, `RandomController` | They exempt only moves that the route records as an evacuation or an abandonment. |
+| `TakeoverTest`, `LostEntriesTest`, `ReplicaRecoveryIT` | They follow changes of design. The starvation workload was eased in one commit, and restored in the next. |
+| `LogSimulationTest` | The same seeds, but more partitions and faults, so each gives another history. |
+| The partition model | Split in three. The bounds without evacuations equal the old ones. |
+| `CheckedLoad`, `RandomFaultIT`, `MetadataEnsembleTest`, `DurableSnapshotLogTest` | Stricter. A bound that the probes cannot establish is reported as skipped, where it used to pass. |
+
+## Fixed
+
+| Finding | Test | Seen to fail before the fix |
+| --- | --- | --- |
+| A retention limit that was too low on one node erased both replicas. | `ReplicaRetentionTest` | yes: no event was left |
+| A replaced bookie and a writer, both without controllers, could confirm entries that the replacement then denied. | `BookieIdentityTest` | yes, for the writer's append; the loss itself is by reasoning |
+| Abandoning the cluster of a copy also abandoned the original on another, stopped cluster. | `ClusterAbandonmentTest` | yes |
+| An abandonment skipped a million sequences, which a busy partition uses between two commits. | `ClusterAbandonmentTest` | yes, for the margin; the reuse is by reasoning |
+| One OTLP body under two dataset headers was stored once. | `IngestServiceTest` | yes, at feature level 1 |
+| One damaged file in a backup blocked the restore of all partitions. | `BackupTest`, `ReplicaHostTest` | yes, with the fix disabled |
+| A restore silently skipped a partition whose query nodes had left the topology. | `BackupTest` | yes, with the fix disabled |
+| A backup took old controllers' metadata over its own, and did not warn if no writer answered. | `BackupTest` | yes, with the fix disabled |
+| An updated backup kept the events of deleted environments. | `ReplicaHostTest` | yes, with the fix disabled |
+
+## Left
+
+`docs/guarantees.md` lists the remaining weaknesses. None of these alternatives was built or measured.
+
+| Alternative | Why not |
+| --- | --- |
+| Fence open ledgers whenever a bookie starts on a stale disk, which would cover a reused address | Every repair would force a takeover of all partitions at once. With a new address, writers start new segments anyway. |
+| Sync a log server's record of its end before each ack | A second fsync for each append. Waiting for both peers after every crash would instead end the quorum of two. |
+| Infer deletions when tombstones have overflowed | It deletes without a record, and the quarantine costs only space. |
+| Drop the deferred ranges of an overloaded environment | It breaks exact counts. |
+| Count no timeout as a loss in an abandonment | A frozen cluster gives nothing else. So with one server down, a read that takes over 5 s counts as lost. |
+
+A bookie that loses its file `deleted-ledgers` infers deletions once, as at level 1. That removes a quarantined ledger if no route lists it.
+
+## Not read
+
+The sources of BookKeeper, Kafka and ZooKeeper. Both scrubbers; Kafka's append path and its choice of eligible replicas;
+the evacuation policy; fences of partition maps; the query engine; most of the jobs. For the upgrade, only
+the gates and the changed metadata records and writer messages were read, and no node was taken back to 0.1.0.
