@@ -106,6 +106,7 @@ public final class TlsContexts {
     while (!source.outboundMessages().isEmpty()) {
       destination.pipeline().fireChannelRead(source.outboundMessages().remove());
     }
+    destination.pipeline().fireChannelReadComplete();
     return hasMessages;
   }
 
