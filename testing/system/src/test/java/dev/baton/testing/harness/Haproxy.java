@@ -99,6 +99,13 @@ public final class Haproxy {
         .toList();
   }
 
+  /** Returns how often a node was removed because its port was closed, without prior warning. */
+  public long countUnannouncedStops() throws IOException {
+    return Files.readAllLines(cluster.local().getLogFile("haproxy")).stream()
+        .filter(line -> line.matches("Server .* is DOWN, reason: Layer4 connection problem.*"))
+        .count();
+  }
+
   private String sendCommand(String command) {
     try (SocketChannel socket =
         SocketChannel.open(UnixDomainSocketAddress.of(directory.resolve("admin.sock")))) {

@@ -78,12 +78,15 @@ class RollingRestartIT {
 
     List<String> failures = proxy.listFailedRequests().stream().skip(earlierFailureCount).toList();
     cluster.logStep("failed requests: " + failures);
+    long unannouncedStopCount = proxy.countUnannouncedStops();
     load.assertPromises();
     assertThat(failures)
         .as("requests whose connection a node refused or broke")
         .noneMatch(line -> line.matches(".* S[CHD]-- .*") && !line.contains("<NOSRV>"));
     // Starved nodes miss their health checks and their own deadlines.
     cluster.assertTimeBound("no failed request", () -> assertThat(failures).isEmpty());
+    cluster.assertTimeBound(
+        "removal within drain_seconds", () -> assertThat(unannouncedStopCount).isZero());
   }
 
   private void startCluster() throws Exception {
