@@ -26,3 +26,5 @@ loads, so the two passes terminate.
 Ours, one run on a shared machine: 256 partitions, 2,000 events/s, one zone frozen. Jobs were placed elsewhere after 2.9 s, and the two remaining
 ingest nodes held 128 writers each. The 171 lost replicas were re-created 35 s after the freeze, 30 s of which is the deliberate delay.
 16 s after the zone resumed, every replica was back on its original nodes.
+
+Partitions are no longer counted equally; see [failure detection](failure-detection.md).

@@ -1,0 +1,68 @@
+# Failure detection, relays and demotion
+
+## The problem
+
+Release 0.1.0 replaced a writer only if it fell silent. On separate machines, a writer that was cut
+off from the log stalled for 6.7 s, one behind a saturated network for up to 62 s, and a cut between
+two zones made ready nodes refuse a partition for 25 s. The policy had grown by one special case per
+incident, on a clock that ran up to twelve times slower, so its timeouts had no sum.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| When is a delay a fault? | When it is three times what the same work takes the observer: a metadata read, or its own appends | Fixed timeouts alone let a slow standby fence healthy writers, and cascade under overload |
+| How does a standby see progress? | The age of the oldest append, in the heartbeat reply | The confirmed end needs no new format, but an idle writer advances it only once a second. Omitting the delta would make 0.1.0 standbys take over during every log failover |
+| Where are calls relayed? | In the transport, per target, for all methods | In the forwarder and the poller it is written twice, and heartbeats would still cause takeovers across a cut link |
+| Who measures a node? | The node, against its fastest other zone; the controller only compares | The leader's own round trips would demote a zone for one slow link |
+| Where are weights kept? | In the metadata | A new leader would first rebalance by count, just after a zone's loss |
+
+These were decided by reasoning; the rejected designs were not built.
+
+## Simulation
+
+`TimeBoundSimulationTest` holds messages on a cut link, as TCP does, and runs the real placement.
+The first version violated the 5 s bound in 1 of 9,900 runs, and the second in 2 of 40,000:
+
+- The first standby reached the writer only through a relay, so it kept the writer, and was useless
+  as a relay itself. A relay may now use its own relay, once.
+- A node with failed links took a partition from a healthy one. The rule against taking a partition
+  back and forth then kept it on the faulty node. We had assumed that the loser is the faulty one.
+- Five more runs stalled for 4.1 to 5.0 s, because each late reply made a slow node healthy in its
+  own view. Once isolation ended only with a prompt reply, they took 0.9 to 2.1 s.
+
+SEEDS
+
+## Separate machines
+
+Seventeen machines with 39 server cores: six ingest nodes of 3 cores, three query nodes, both
+BookKeeper clusters on three machines. `fleet` ran with 256 partitions, and a slow switch overlapped
+all faults but the last. The peak was not searched for; the servers used 15% and 23% of their CPU.
+Traffic went through tunnels. Each fault ran once for each rate. *Probes* is the longest stall of the checker's probes.
+*Fixed* is that of clients that keep one node that has no fault of its own, and obey `Retry-After`.
+
+| Fault | Events/s | Probes | Fixed | Demoted after |
+| --- | --- | --- | --- | --- |
+| Writer cut from the log | 150,000 | 1.9 s | not measured | not measured |
+| | 400,000 | 2.0 s | 1.9 s | 2.8 s |
+| Writer cut from the query nodes | 150,000 | none | 0.1 s; no failed query | |
+| Zone a cut from b | 150,000 | 0.6 s | 0.6 s | |
+| | 400,000 | under 1 s | 0.6 s | |
+| Ingest node at 5 Mbit/s | 150,000 | under 2 s | 1.5 s | only after the fault |
+| Ingest node at 60 Mbit/s | 150,000 | 3.4 s | 2.8 s | 4.3 s |
+| Ingest node at 150 Mbit/s | 400,000 | 2.5 s | 1.6 s | 4.0 s |
+| Ingest node with 300 ms of delay | 150,000 | 1.3 s | 1.0 s | 3.1 s |
+| Ingest node beside 40 busy loops | 400,000 | 1.9 s | 1.5 s | never |
+| Zone a loses power | 150,000 | under 2 s | 1.3 s | |
+| | 400,000 | 2.0 s | 1.9 s | |
+
+A moderate cap is still the worst fault. Under it, paths changed about once a second, because an
+unused connection always looks fast, and each change resent the batches in flight. Between the two
+runs we limited changes to one in 1.5 s, counted the heartbeat's round trip as part of a stall, and
+lowered the stall timeout from 1 s to 0.7 s. The runs do not separate those three gains.
+
+The first run verified. The second did not: the starved node refused a batch for 5.5 s without failing a
+readiness check, since it ran too little to hear the controller. A late timer now makes a node unready by itself.
+A query node at 5 Mbit/s failed only queries that entered through it (6 and 8), but was not demoted.
+We had guessed that its round trips would show the cap; they did not. Staleness now counts, and its first
+version forgot a node's history whenever it missed a poll.
