@@ -49,7 +49,8 @@ public class JobCost {
   public static void main(String[] arguments) {
     long seed = Long.parseLong(arguments[1]);
     int roundCount = 2 * Integer.parseInt(arguments[2]);
-    WorkloadModel model = new WorkloadModel(Workload.parseName(arguments[0]), seed);
+    WorkloadModel model =
+        new WorkloadModel(Workload.parseName(arguments[0]).withSizing(Workload.Sizing.BASE), seed);
     List<List<Batch>> batches = generateBatches(model, seed);
     // The state stays at version 1, whose fold includes the evaluations.
     JobState state = new JobState(JobState.Snapshot.EMPTY);

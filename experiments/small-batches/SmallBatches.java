@@ -152,7 +152,7 @@ byte[] expandBlocks(List<byte[]> blocks) {
 
 /** Draws new customers, and encodes their requests as an ingest node does. */
 List<Arrival> generateArrivals(int eventCount) {
-  var model = new WorkloadModel(Workload.FLEET);
+  var model = new WorkloadModel(Workload.FLEET.withSizing(Workload.Sizing.BASE));
   var random = new SplittableRandom();
   var generator = new EventGenerator(random.nextLong());
   var encoder = new BatchEncoder(Limits.MAX_REQUEST_BYTES);

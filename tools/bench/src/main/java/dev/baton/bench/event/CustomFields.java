@@ -14,6 +14,7 @@ final class CustomFields {
               FieldCatalog.CUSTOM_FIELD_FACTORIES.stream(),
               Stream.<Function<String, Field>>of(
                   prefix -> Field.ofHex(prefix + "ref", 12, event -> event.random.nextLong()),
+                  prefix -> Field.ofHex(prefix + "key", 16, event -> event.random.nextLong()),
                   prefix -> Field.ofNumbered(prefix + "org", "org-", event -> event.userId % 5000)))
           .toList();
 

@@ -16,7 +16,7 @@ public final class ServiceSchema {
   /** The number of fields of an event without custom attributes, as flat JSON with its time. */
   public static final int BASE_FIELD_COUNT = 40;
 
-  private static final int VARIED_POD_FIELD_COUNT = 8;
+  private static final int VARIED_POD_FIELD_COUNT = 7;
   private static final List<String> METHODS =
       List.of("GET", "GET", "POST", "GET", "PUT", "GET", "POST", "DELETE");
 

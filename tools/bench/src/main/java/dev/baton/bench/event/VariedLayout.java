@@ -12,12 +12,13 @@ import java.util.stream.Stream;
 
 /** The span kinds of one service, and the attributes that each may have. Immutable. */
 final class VariedLayout implements FieldLayout {
-  /** Rules and checks rely on these, so every kind has them. */
+  /** The request's context, which every kind has. Rules and checks rely on it. */
   private static final List<Field> REQUEST_FIELDS =
       List.of(
           getCommonField(Outcome.ROUTE_FIELD),
           getCommonField(Outcome.STATUS_FIELD),
           getCommonField("user.id"),
+          getCommonField("request.id"),
           getCommonField(EventIdentity.ID_FIELD),
           getCommonField(EventIdentity.FINGERPRINT_FIELD));
 
