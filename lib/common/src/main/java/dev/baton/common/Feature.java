@@ -30,6 +30,7 @@ public enum Feature {
   NODE_DRAIN(2),
   READ_KEYS(2),
   ACTION_LOG(2),
+  CLIENT_PROPERTY_CHANGES(2),
 
   EVACUATION(2);
 

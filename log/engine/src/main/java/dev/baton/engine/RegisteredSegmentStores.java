@@ -1,6 +1,7 @@
 package dev.baton.engine;
 
 import dev.baton.common.Cancellable;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.segment.SegmentStore;
@@ -13,11 +14,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one client for each registered log cluster that is not retired. Thread-safe. */
 public final class RegisteredSegmentStores implements SegmentStores, Service {
   private record Client(LogCluster logCluster, CompletableFuture<SegmentStore> store) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(RegisteredSegmentStores.class);
   private static final Executor BLOCKING_EXECUTOR =
       task -> Thread.ofPlatform().name("log-cluster-client").daemon().start(task);
 
@@ -38,8 +42,19 @@ public final class RegisteredSegmentStores implements SegmentStores, Service {
     LogCluster logCluster = logClusters.getValue(name).orElse(null);
     Client client = clients.get(name);
     if (client != null) {
-      if (client.logCluster().hasSameConnection(logCluster)
+      if (logCluster != null
+          && client.logCluster().hasSameServers(logCluster)
           && !client.store().isCompletedExceptionally()) {
+        if (!client.logCluster().clientProperties().equals(logCluster.clientProperties())) {
+          client =
+              new Client(
+                  logCluster,
+                  client
+                      .store()
+                      .thenApplyAsync(
+                          store -> applyProperties(store, logCluster), BLOCKING_EXECUTOR));
+          clients.put(name, client);
+        }
         return client.store();
       }
       clients.remove(name);
@@ -54,6 +69,19 @@ public final class RegisteredSegmentStores implements SegmentStores, Service {
             () -> LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster),
             BLOCKING_EXECUTOR);
     clients.put(name, new Client(logCluster, store));
+    return store;
+  }
+
+  /** Open segments use {@code store}, so it stays open even if a property names a missing file. */
+  private static SegmentStore applyProperties(SegmentStore store, LogCluster logCluster) {
+    try {
+      store.replaceClientProperties(logCluster.clientProperties());
+    } catch (InvalidInputException e) {
+      LOG.error(
+          "Keeping the previous client_properties of {} until a restart: {}",
+          logCluster,
+          e.getMessage());
+    }
     return store;
   }
 

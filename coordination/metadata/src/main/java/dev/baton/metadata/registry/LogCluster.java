@@ -27,11 +27,11 @@ public record LogCluster(
     this(name, engine, address, clientProperties, retired, null);
   }
 
-  /** Returns whether {@code other} differs in {@code fallback} at most. */
-  public boolean hasSameConnection(@Nullable LogCluster other) {
+  /** Returns whether {@code other} differs in client properties and {@code fallback} at most. */
+  public boolean hasSameServers(@Nullable LogCluster other) {
     return other != null
         && other.equals(
-            new LogCluster(name, engine, address, clientProperties, retired, other.fallback));
+            new LogCluster(name, engine, address, other.clientProperties, retired, other.fallback));
   }
 
   public boolean acceptsEvacuations() {

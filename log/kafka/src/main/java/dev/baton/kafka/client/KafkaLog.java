@@ -25,7 +25,8 @@ final class KafkaLog implements SharedLog {
   @Override
   public synchronized CompletableFuture<Long> append(ChainHeader header, byte[] payload) {
     // Order is guaranteed only within a producer, so pipelined appends use the same one.
-    if (lastOffset.isDone()) {
+    if (lastOffset.isDone() || clients.producers().isReplaced(producerIndex)) {
+      lastSend = lastOffset;
       producerIndex = clients.producers().chooseProducer();
     }
     int index = producerIndex;

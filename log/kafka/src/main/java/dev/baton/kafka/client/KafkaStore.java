@@ -17,6 +17,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -34,8 +35,9 @@ public final class KafkaStore implements SegmentStore {
   private final SegmentTable table;
   private final BrokerProbe brokerProbe = new BrokerProbe();
   private final Cancellable subscription;
-  private volatile KafkaClients clients;
-  private boolean isClosed;
+  private final KafkaClients clients;
+  private final String address;
+  private final AtomicBoolean isRunByBaton;
 
   /**
    * The cluster's credentials go only to brokers that Baton runs, which are the log nodes of this
@@ -51,9 +53,10 @@ public final class KafkaStore implements SegmentStore {
     ClientSettings peerSettings =
         new ClientSettings(
             logCluster.address(), PeerSecurity.createClientProperties(cluster.credentials()));
-    AtomicBoolean isRunByBaton = new AtomicBoolean(nodes.listValues().stream().anyMatch(isBroker));
+    address = logCluster.address();
+    isRunByBaton = new AtomicBoolean(nodes.listValues().stream().anyMatch(isBroker));
     clients =
-        KafkaClients.openClients(
+        new KafkaClients(
             isRunByBaton.get()
                 ? peerSettings
                 : new ClientSettings(logCluster.address(), logCluster.clientProperties()),
@@ -61,7 +64,7 @@ public final class KafkaStore implements SegmentStore {
     subscription =
         nodes.addListener(name -> {
           if (nodes.getValue(name).filter(isBroker).isPresent() && !isRunByBaton.getAndSet(true)) {
-            Thread.startVirtualThread(() -> replaceClients(peerSettings));
+            Thread.startVirtualThread(() -> clients.replaceSettings(peerSettings));
           }
         });
   }
@@ -111,8 +114,14 @@ public final class KafkaStore implements SegmentStore {
   }
 
   @Override
-  public synchronized void close() {
-    isClosed = true;
+  public void replaceClientProperties(Map<String, String> properties) {
+    if (!isRunByBaton.get()) {
+      clients.replaceSettings(new ClientSettings(address, properties));
+    }
+  }
+
+  @Override
+  public void close() {
     subscription.cancel();
     clients.close();
   }
@@ -131,13 +140,5 @@ public final class KafkaStore implements SegmentStore {
                 RepairProtocol.VERIFY_LOG,
                 partition.toString(),
                 VERIFICATION_TIMEOUT_MS));
-  }
-
-  private synchronized void replaceClients(ClientSettings settings) {
-    if (!isClosed) {
-      KafkaClients previous = clients;
-      clients = KafkaClients.openClients(settings, topic.getName());
-      previous.close();
-    }
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -24,10 +25,13 @@ final class ProducerPool implements Service {
   private static final int PRODUCER_COUNT =
       Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 2, 8);
 
-  private final LongFunction<Producer<byte[], byte[]>> factory;
   private final Map<Integer, Producer<byte[], byte[]>> producers = new HashMap<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
+  private LongFunction<Producer<byte[], byte[]>> factory;
   private boolean isClosed;
+
+  /** Producers with a lower index come from an earlier factory. */
+  private volatile int firstIndex;
 
   /**
    * @param factory creates a producer with the given buffer size in bytes
@@ -38,7 +42,23 @@ final class ProducerPool implements Service {
 
   /** Returns the indexes of the producers in rotation. */
   int chooseProducer() {
-    return Math.floorMod(nextIndex.getAndIncrement(), PRODUCER_COUNT);
+    return firstIndex + Math.floorMod(nextIndex.getAndIncrement(), PRODUCER_COUNT);
+  }
+
+  boolean isReplaced(int producerIndex) {
+    return producerIndex < firstIndex;
+  }
+
+  /** Stops choosing the present producers, and returns what closes them. */
+  synchronized Service replaceFactory(LongFunction<Producer<byte[], byte[]>> replacement) {
+    int endIndex = firstIndex + PRODUCER_COUNT;
+    factory = replacement;
+    firstIndex = endIndex;
+    return () -> discardProducersBelow(endIndex);
+  }
+
+  private synchronized void discardProducersBelow(int endIndex) {
+    new TreeMap<>(producers).headMap(endIndex).forEach(this::discardProducer);
   }
 
   /**

@@ -7,12 +7,19 @@ import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.Futures;
 import dev.baton.common.TestPorts;
+import dev.baton.engine.RegisteredSegmentStores;
+import dev.baton.log.segment.SegmentAppender;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -91,6 +98,49 @@ class ScramClusterTest {
     }
   }
 
+  @Test
+  void openSegmentsContinueThroughAChangeOfPassword(@TempDir Path directory) {
+    try (TestBrokers baton = new TestBrokers(directory, new ClusterCredentials("secret", null));
+        RegisteredSegmentStores stores = new RegisteredSegmentStores(baton.access)) {
+      registerPassword(baton, "previous");
+      SegmentStore store = stores.getStore("scram").join();
+      SegmentId id = TestSegments.createId();
+      SegmentAppender appender = store.createSegment(id).join();
+      SegmentReader reader = store.openReader(id);
+
+      registerPassword(baton, "changed");
+      assertThat(stores.getStore("scram").join()).isSameAs(store);
+
+      List<CompletableFuture<Long>> appends = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        appends.add(appender.appendRecord(new byte[] {(byte) index}));
+        if (index % 25 == 10) {
+          store.replaceClientProperties(createProperties("changed"));
+        }
+      }
+      List<Long> offsets = Futures.collectAll(appends).join();
+      assertThat(offsets).isSorted();
+      assertThat(reader.readRecords(offsets.getFirst(), offsets.getLast() + 1, 1 << 20).join())
+          .isNotEmpty();
+      assertThat(store.fenceSegment(id).join()).isEqualTo(offsets.getLast() + 1);
+      TestBrokers.waitUntilHealthy(store);
+    }
+  }
+
+  private void registerPassword(TestBrokers baton, String password) {
+    setPassword(password);
+    openStore(baton, password);
+    baton
+        .access
+        .metadata()
+        .updateEntry(
+            Tables.LOG_CLUSTERS,
+            "scram",
+            _ -> new LogCluster("scram", "kafka", clientAddress, createProperties(password), false))
+        .join();
+    baton.access.metadata().refreshCaches().join();
+  }
+
   /** Returns "created" or the failure for each segment. */
   private static List<String> createSegments(SegmentStore store) {
     return Futures.awaitResult(
@@ -107,17 +157,18 @@ class ScramClusterTest {
 
   private SegmentStore openStore(TestBrokers baton, String password) {
     return TestBrokers.waitUntilHealthy(
-        baton.openStore(
-            "scram",
-            clientAddress,
-            Map.of(
-                "security.protocol",
-                "SASL_PLAINTEXT",
-                "sasl.mechanism",
-                "SCRAM-SHA-512",
-                "sasl.jaas.config",
-                "%s required username=baton password=%s;"
-                    .formatted(ScramLoginModule.class.getName(), password))));
+        baton.openStore("scram", clientAddress, createProperties(password)));
+  }
+
+  private static Map<String, String> createProperties(String password) {
+    return Map.of(
+        "security.protocol",
+        "SASL_PLAINTEXT",
+        "sasl.mechanism",
+        "SCRAM-SHA-512",
+        "sasl.jaas.config",
+        "%s required username=baton password=%s;"
+            .formatted(ScramLoginModule.class.getName(), password));
   }
 
   private void setPassword(String password) {

@@ -2,6 +2,7 @@ package dev.baton.log.segment;
 
 import dev.baton.common.UnavailableException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,11 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return guardCall(store::checkHealth);
+  }
+
+  @Override
+  public void replaceClientProperties(Map<String, String> properties) {
+    store.replaceClientProperties(properties);
   }
 
   @Override

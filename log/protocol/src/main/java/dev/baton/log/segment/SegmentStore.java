@@ -2,6 +2,7 @@ package dev.baton.log.segment;
 
 import dev.baton.common.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,6 +43,12 @@ public interface SegmentStore extends Service {
 
   /** Lists the segments that were created and not deleted, so that orphans can be found. */
   CompletableFuture<List<SegmentId>> listSegments();
+
+  /**
+   * Reconnects with other client properties, and fails no call or open segment for that. Unlike the
+   * other methods it blocks. It throws, and changes nothing, if {@code properties} are invalid.
+   */
+  default void replaceClientProperties(Map<String, String> properties) {}
 
   /** Checks zones, reachability, durability settings and free space. */
   CompletableFuture<List<HealthCheck>> checkHealth();

@@ -7,6 +7,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
+import dev.baton.common.Versioned;
 import dev.baton.controller.abandon.ClusterAbandonment;
 import dev.baton.controller.abandon.LossReport;
 import dev.baton.controller.cluster.ClusterSnapshot;
@@ -14,6 +15,8 @@ import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.controller.retention.Retirement;
 import dev.baton.controller.status.LogClusterView;
 import dev.baton.engine.LogEngine;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentStore;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
@@ -90,14 +93,20 @@ public final class LogClusterApi {
   }
 
   /**
-   * Idempotent, and may change {@code fallback}. The name of a retired cluster may be used again.
+   * Idempotent, and may change client properties and {@code fallback}. The name of a retired
+   * cluster may be used again.
    */
   private LogClusterView registerLogCluster(LogCluster logCluster) {
     if (logCluster.fallback() != null) {
       cluster.watchFeatures().requireFeature(Feature.EVACUATION, "\"fallback\": false");
     }
     // The engine rejects invalid client properties, and needs no server for that.
-    LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster).close();
+    try (SegmentStore store =
+        LogEngine.findEngine(logCluster.engine()).openStore(logCluster, cluster)) {
+      if (changesClientProperties(logCluster)) {
+        checkNewProperties(store);
+      }
+    }
     Futures.awaitResult(
         metadata.updateEntry(
             Tables.LOG_CLUSTERS,
@@ -105,16 +114,38 @@ public final class LogClusterApi {
             current -> {
               if (current.isPresent()
                   && !current.get().retired()
-                  && !current.get().hasSameConnection(logCluster)) {
+                  && !current.get().hasSameServers(logCluster)) {
                 throw new ConflictException(
                     "name \""
                         + logCluster.name()
-                        + "\" is registered with other settings; retire that log cluster first, or choose another name");
+                        + "\" is registered with another engine or address; retire that log cluster first, or choose another name");
               }
               return logCluster;
             }));
     LOG.info("Registered log cluster {}", logCluster);
     return LogClusterView.of(logCluster, snapshots.get());
+  }
+
+  private boolean changesClientProperties(LogCluster logCluster) {
+    return Futures.awaitResult(metadata.readEntry(Tables.LOG_CLUSTERS, logCluster.name()))
+        .map(Versioned::value)
+        .filter(logCluster::hasSameServers)
+        .filter(current -> !current.clientProperties().equals(logCluster.clientProperties()))
+        .isPresent();
+  }
+
+  /** Every node applies new properties at once, so a wrong password would stop the log. */
+  private void checkNewProperties(SegmentStore store) {
+    cluster
+        .watchFeatures()
+        .requireFeature(Feature.CLIENT_PROPERTY_CHANGES, "a change of client_properties");
+    for (HealthCheck check : Futures.awaitResult(store.checkHealth())) {
+      if (check.outcome() == HealthCheck.Outcome.FAILED) {
+        throw new ConflictException(
+            "client_properties are unchanged, because the check \"%s\" fails with the new ones: %s"
+                .formatted(check.name(), check.detail()));
+      }
+    }
   }
 
   private LossReport abandonLogCluster(HttpRequest request) {
