@@ -110,6 +110,21 @@ class RuleApiTest {
   }
 
   @Test
+  void readsTheStatusFromAJobNodeThatIsNotPlacedYet() {
+    String trigger = createRule("/1/triggers/api", TRIGGER);
+    waitForField(trigger, "active", "true");
+
+    metadata
+        .updateEntry(
+            Tables.PLACEMENTS,
+            "1",
+            _ -> new Placement(1, List.of(), List.of(), List.of("stopped-job")))
+        .join();
+
+    assertThat(sendRequest("GET", trigger, "", 200).get("active").asBoolean()).isTrue();
+  }
+
+  @Test
   void readKeyReadsOnlyItsOwnRulesAndChangesNone() {
     String trigger = createRule("/1/triggers/api", TRIGGER);
     key = "read-1";

@@ -8,11 +8,13 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads rule statuses from the first job node that answers. Thread-safe and blocking. */
 final class RuleStatusClient {
@@ -54,8 +56,7 @@ final class RuleStatusClient {
 
   Map<String, RuleStatus> readStatuses(int environmentId, List<String> ruleIds) {
     String reason = "the cluster has no job node";
-    for (String name :
-        placements.getValue(systemPartitionKey).map(Placement::jobNodes).orElse(List.of())) {
+    for (String name : listJobNodes()) {
       try {
         NodeInfo node =
             nodes
@@ -75,5 +76,15 @@ final class RuleStatusClient {
       }
     }
     throw new UnavailableException("the counts of rules are unavailable: " + reason);
+  }
+
+  /** The placed nodes come first. One that has just restarted is ready before it is placed. */
+  private List<String> listJobNodes() {
+    return Stream.concat(
+            placements.getValue(systemPartitionKey).stream()
+                .flatMap(placement -> placement.jobNodes().stream()),
+            nodes.listValues().stream().filter(node -> node.role() == Role.JOB).map(NodeInfo::name))
+        .distinct()
+        .toList();
   }
 }
