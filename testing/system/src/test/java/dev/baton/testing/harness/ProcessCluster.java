@@ -140,8 +140,11 @@ public final class ProcessCluster
             .redirectOutput(ProcessBuilder.Redirect.appendTo(local.getLogFile(logName).toFile()))
             .start();
     trackResource(() -> {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly().onExit().join();
+      // Both calls go by the process ID, which another process may have received since an exit.
+      if (process.isAlive()) {
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        process.destroyForcibly().onExit().join();
+      }
     });
     return process;
   }
