@@ -87,9 +87,9 @@ final class RangeMoves {
     return totals;
   }
 
-  /** Retries, because the fence of a node that was paused can still cause a takeover. */
+  /** Retries, because the last faults can still cause a restart or a takeover. */
   private UsageMethods.PartitionTotals readTotals(int partition) {
-    long deadlineMs = simulation.nowMs() + 5_000;
+    long deadlineMs = simulation.nowMs() + 20_000;
     Optional<UsageMethods.PartitionTotals> totals;
     do {
       totals = requestTotals(partition);
@@ -108,7 +108,11 @@ final class RangeMoves {
                 "controller",
                 10_000);
     simulation.advanceUntil(20_000, report::isDone);
-    return report.resultNow().partitions().stream()
+    return report
+        .exceptionally(_ -> new UsageMethods.TotalsReport(List.of()))
+        .resultNow()
+        .partitions()
+        .stream()
         .filter(totals -> totals.partition() == partition)
         .findFirst();
   }
