@@ -58,3 +58,7 @@ choice, not a measured optimum. A step to 50,000 events/s was spread after 3.0 a
 
 For backpressure, replicas were stopped for 500 of every 530 ms, under 20,000 events/s of 300 bytes. With one slowed, nothing was refused. With both, the large
 environment was throttled, the highest sampled staleness was 3.9 s, and a small environment on the same partition got no refusal.
+
+One local `incident` run at 110,000 events/s on 16 partitions widened the surging environment to 4 partitions during the switch, and later the backfill to 3,
+which its nominal 11,000 events/s did not need. All counts were exact. The machine had four times as many runnable threads as cores: acks stalled for 6.6 s,
+the gates were missed and 31 requests of other tenants failed, so the run establishes no time bound.
