@@ -1,0 +1,80 @@
+# Leaving a log cluster that has failed
+
+In 0.1.0 a handoff and a takeover both needed the old cluster. On separate machines, a cut-off target stalled all 256 partitions for
+23 s, a source without a quorum for 41 s, and a destroyed target disabled its partitions for good.
+
+## Evacuation or dual append
+
+| | Evacuation | Appending to both clusters for a probation period |
+| --- | --- | --- |
+| Protects | At any time | Only during that period |
+| Writer lost with the cluster | Waits for the cluster or an operator | Could continue |
+| Cost without a fault | Memory for the records that consumers have not committed | Twice the log's traffic and disk writes |
+
+**Evacuation.** `fleet` at 200,000 events/s for 45 s with a switch, on an idle 32-core machine, three alternating runs each: 25.5, 23.0
+and 22.1 µs per event before, and 24.8, 22.7 and 23.4 after. The medians differ by 1.6%, and the runs of one side by 15%, so
+this does not resolve a 3% cost. The worst ack p99 was 71 to 72 ms in all six.
+
+**Dual append** (`experiments/dual-append`; it has no failover, so this is its least cost). `fleet` at 266,000 events/s on the 39 cores below. These are
+one window of about 10 s each in one run, which we ended before its verification. Only the log's CPU and the traffic are clearly above the noise.
+
+| | One cluster | Both |
+| --- | --- | --- |
+| Log servers, cores | 1.0 | 1.9 |
+| Ingest nodes, cores | 3.0 | 3.7 |
+| All servers, cores | 8.0 | 9.6 |
+| Sent by ingest nodes, MB/s | 128 | 244 |
+| The median partition's longest ack, ms | 53 to 54 | 55 to 56 |
+
+We chose evacuation. The ingest machines' outgoing links already [limit the fleet](fleet.md), and a cluster can fail at any time.
+
+## Runs on separate machines
+
+256 partitions, TLS, BookKeeper, and 39 server cores on virtual machines of uneven speed. `fleet` ran at 266,000 events/s, which is 70% of the
+380,000 that 0.1.0 sustained on that layout. We did not search for the peak again: one fault-free run at 380,000 had no probe stall over 0.4 s,
+but missed the ack gate, and held a batch of the workload for 10 s for a reason that we did not find. Three runs each had the faults in turn.
+A destroyed cluster was cut off and killed, and its disks were never used again.
+
+| Fault | Longest probe stall, s |
+| --- | --- |
+| Target destroyed mid-switch | 2.3, 2.3, 2.0 |
+| Target destroyed 10 s after completion | 2.4, 2.3, 2.2 |
+| Two source servers killed mid-switch | 1.6, 1.3, 1.2 |
+| Cluster frozen for 10 s | 2.3, 2.2, 2.4 |
+| Target disks capped at 4, 3.3 and 3.3 MiB/s, of 33 MB/s needed | 3.5, 3.3, 3.5 |
+
+Nothing was lost, duplicated, reordered or refused. The longest ack took 3.7 s, and events were queryable within 2.3 s. With the cap set earlier, the
+preflight refused the target: it carried 3.2 of 32.7 MB/s. The first run passed every check but exited with 1, because the benchmark
+tried a switch of its own during the freeze. Its last fault did not happen, because a broken connection failed the preflight, so the third run had that fault twice.
+
+**Kafka** on the same 2-core servers was overloaded at that rate, with stalls of 3.9 s before any fault. Nothing was lost, but the 5 s bound was missed.
+Freezing all brokers stalled a batch for 5.5 s, of which 2.8 s preceded the freeze. Killing or freezing one broker caused no evacuation by itself. But 26 partitions
+left as too slow some 25 s after that broker's restart, and the other 83 left when one broker's disk was capped. So on Kafka one zone's slow disk can cause an evacuation.
+In a second run at 75,000 events/s, freezing all brokers stalled acks for 3.2 s; our timeout ended its verification before the verdict.
+
+## Deciding that a cluster has failed
+
+A timeout alone cannot work: a Kafka failover stalls every writer for about as long as the whole budget. So a stalled writer probes each
+server, and asks ingest nodes of the other zones what they see. Slowness counts only while no failover explains it.
+
+At first any destination that passed a trial append within 5 s would do. With equal delay to both clusters, simulated partitions then moved back and
+forth. The trial must now take at most 750 ms, or half of the partition's stall.
+
+## What went wrong on the way
+
+- **A takeover applied its replay before its compare-and-set.** That was harmless while all fences agreed on the end. If an evacuation wins, the standby
+  holds IDs of batches that do not count, and later deduplicates wrongly. It is now a fourth broken build.
+- **"Only a switch moves a partition"** was assumed by retirement, and by the transaction that finishes a switch. We saw the first by reading. Seed 5,408 of the
+  switch simulation found the second, after 2,000 seeds had passed. Both now check the routes' versions.
+- **Dropping the minimum retention of a cluster that had failed for 30 s** would have spared new consumers a wait. We removed it: a long restart would have deleted intact log.
+- **The capacity trial** made the start of a switch wait 5 s for a suspended ingest node. It now polls each node first.
+- **The model** passed 14 GB with all bounds at their maximum. Three smaller combinations have 4.4, 7.9 and 5.0 million states, and no violation.
+
+100,000 seeds of the log simulation passed at 3957121, and 110,000 of the switch simulation after the fix above. A later run of the log simulation
+stopped in its new check of usage totals, which did not yet retry a failed request.
+
+## Log disks that fill within one snapshot interval
+
+Trimming stops at the last snapshot, and a full disk accepts no new one. Trimming further would break deduplication after a cold start, and a
+reserve for snapshots needs support from each engine. A burst now starts a snapshot early, once the log has grown by 64 times the snapshot's size.
+Batches of under 1 KiB never reach that ratio. We tested this in simulation only.
