@@ -54,6 +54,7 @@ final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Topology topology = ConfigurationFiles.readYaml(topologyFile, Topology.class);
+    topology.nodes().forEach(NodeSpecification::requireSupportedHeap);
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
     Optional<Deployment> previous = directory.readDeployment();
     Deployment deployment = Deployment.planDeployment(topology, dataRoot, isDataMoved, previous);

@@ -8,6 +8,8 @@ import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
+import dev.baton.node.NodeCondition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public record NodeSpecification(
   public static final int MIN_HEAP_MB = 512;
 
   public static final int MIN_QUERY_HEAP_MB = 1024;
+  private static final int MAX_HEAP_MB = 1 << 20;
 
   public NodeSpecification {
     name = Validation.normalizeName("name", name);
@@ -35,14 +38,35 @@ public record NodeSpecification(
     zone = Validation.normalizeName("zone", zone);
     host = Validation.normalizeName("host", host);
     Validation.requireRange("port", port, 1, 65_530);
-    Validation.requireRange(
-        "heap_mb", heapMb, role == Role.QUERY ? MIN_QUERY_HEAP_MB : MIN_HEAP_MB, 1 << 20);
+    Validation.requireRange("heap_mb", heapMb, 128, MAX_HEAP_MB);
     if (role == Role.LOG) {
       logCluster = Validation.normalizeName("log_cluster", logCluster);
     } else if (logCluster != null) {
       throw new InvalidInputException(
           "log_cluster \"%s\" does not apply to role %s".formatted(logCluster, role));
     }
+  }
+
+  /**
+   * Applies to new deployments only: a node starts with any heap that an earlier release accepted.
+   */
+  public void requireSupportedHeap() {
+    Validation.requireRange("node " + name + ": heap_mb", heapMb, getMinHeapMb(), MAX_HEAP_MB);
+  }
+
+  /**
+   * Returns a condition if {@code heapBytes}, the JVM's usable heap, is below the supported size.
+   */
+  public List<NodeCondition> listHeapConditions(long heapBytes) {
+    // The serial collector's usable heap lacks one survivor space.
+    if ((heapBytes >> 20) >= getMinHeapMb() * 95L / 100) {
+      return List.of();
+    }
+    return List.of(
+        new NodeCondition(
+            NodeCondition.Kind.DEGRADED,
+            "the heap has %d MiB, so large requests can exhaust it; set heap_mb to at least %d"
+                .formatted(heapBytes >> 20, getMinHeapMb())));
   }
 
   public int countPorts() {
@@ -80,6 +104,10 @@ public record NodeSpecification(
 
   NodeSpecification withPort(int assignedPort) {
     return new NodeSpecification(name, role, zone, host, assignedPort, logCluster, heapMb);
+  }
+
+  private int getMinHeapMb() {
+    return role == Role.QUERY ? MIN_QUERY_HEAP_MB : MIN_HEAP_MB;
   }
 
   private Endpoint computeEndpoint(int portOffset) {

@@ -94,6 +94,9 @@ final class Roles {
 
   /** Starts the node's role. {@code registerNode} blocks until the controllers have a quorum. */
   void startRole(Runnable registerNode) throws IOException {
+    List<NodeCondition> heapConditions =
+        configuration.findSelf().listHeapConditions(MemoryPlan.HEAP_BYTES);
+    node.health().addConditionSource(() -> heapConditions);
     Runnable startServices =
         switch (node.self().role()) {
           case CONTROLLER -> {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -82,6 +83,17 @@ class DeployCommandTest {
     topology += "replica_max_bytes: 500\n";
     assertThatThrownBy(this::runDeploy).hasMessageContaining("replica_max_bytes 500");
     assertThat(directory.resolve("cluster")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ingest,512", "job,512", "query,1024"})
+  void refusesAHeapBelowTheMinimumOfItsRole(String role, int minHeapMb) throws IOException {
+    topology = topology.replace("role: " + role, "role: " + role + ", heap_mb: " + minHeapMb);
+    runDeploy();
+    topology = topology.replace("heap_mb: " + minHeapMb, "heap_mb: " + (minHeapMb - 1));
+    assertThatThrownBy(this::runDeploy)
+        .hasMessageContaining(
+            "node %s-1: heap_mb %d must be between %d", role, minHeapMb - 1, minHeapMb);
   }
 
   private void runDeploy(String... options) throws IOException {

@@ -43,6 +43,19 @@ class TopologyTest {
   }
 
   @Test
+  void smallHeapOfAnEarlierReleaseIsAConditionAndNoError() throws IOException {
+    NodeSpecification node =
+        parseTopology(Files.readString(EXAMPLE).replace("role: query", "role: query, heap_mb: 256"))
+            .findNode("query-1");
+
+    assertThat(node.listHeapConditions(256 << 20))
+        .singleElement()
+        .asString()
+        .contains("DEGRADED", "256 MiB", "at least 1024");
+    assertThat(node.listHeapConditions(990 << 20)).isEmpty();
+  }
+
+  @Test
   void readsLeadingZerosAsDecimal() throws IOException {
     Topology topology =
         parseTopology(
