@@ -147,11 +147,17 @@ public final class Block {
       return stored;
     }
     ByteBuffer key = ByteBuffer.wrap(utf8Name.clone());
-    if (nestedFields.size() >= MAX_CACHED_FIELD_COUNT && !nestedFields.containsKey(key)) {
-      nestedFields.clear();
+    List<Column> columns = nestedFields.get(key);
+    if (columns == null) {
+      if (nestedFields.size() >= MAX_CACHED_FIELD_COUNT) {
+        nestedFields.clear();
+      }
+      // The cache keeps at most one large field.
+      columns =
+          NestedColumns.resolveField(utf8Name, rowCount(), stored, parents, nestedFields::clear);
+      nestedFields.put(key, columns);
     }
-    return nestedFields.computeIfAbsent(
-        key, _ -> NestedColumns.resolveField(utf8Name, rowCount(), stored, parents));
+    return columns;
   }
 
   /** Returns the JSON columns whose name and a dot begin {@code utf8Name}. */

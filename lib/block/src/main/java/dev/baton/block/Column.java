@@ -232,8 +232,11 @@ public final class Column {
     return entryCount;
   }
 
-  public StringDictionary readDictionary() {
+  int getDictionaryBytes() {
+    return entries.length();
+  }
 
+  public StringDictionary readDictionary() {
     int[] offsets = new int[entryCount + 1];
     openEntryLengths().readInts(offsets);
     ByteReader bytes =

@@ -19,11 +19,13 @@ final class NestedColumns {
   private final ColumnSet columns = new ColumnSet();
   private final Map<ValueType, ColumnBuilder> columnsByType = new EnumMap<>(ValueType.class);
   private final byte[] name;
+  private final ExtractionMemory memory;
   private final BitSet resolvedRows = new BitSet();
   private final @Nullable ColumnBuilder[] columnsByRow;
   private final long[] valuesByRow;
 
-  private NestedColumns(byte[] name, int rowCount) {
+  private NestedColumns(byte[] name, int rowCount, ExtractionMemory memory) {
+    this.memory = memory;
     this.name = name;
     columnsByRow = new ColumnBuilder[rowCount];
     valuesByRow = new long[rowCount];
@@ -33,20 +35,27 @@ final class NestedColumns {
    * Returns {@code stored}, the top-level columns of {@code name}, and its columns in other rows.
    *
    * @param parents the JSON columns whose name and a dot begin {@code name}
+   * @param onLarge runs if the field takes more than a thread's scratch space
    */
   static List<Column> resolveField(
-      byte[] name, int rowCount, List<Column> stored, List<Column> parents) {
-    NestedColumns nested = new NestedColumns(name, rowCount);
+      byte[] name, int rowCount, List<Column> stored, List<Column> parents, Runnable onLarge) {
+    long maxTextBytes = parents.stream().mapToLong(Column::getDictionaryBytes).sum();
+    try (ExtractionMemory memory = new ExtractionMemory(rowCount, maxTextBytes, onLarge)) {
+      return new NestedColumns(name, rowCount, memory).collectColumns(stored, parents);
+    }
+  }
+
+  private List<Column> collectColumns(List<Column> stored, List<Column> parents) {
     for (Column column : stored) {
       for (int row : column.readRows()) {
-        nested.resolvedRows.set(row);
+        resolvedRows.set(row);
       }
     }
     parents.stream()
         .sorted(Comparator.comparingInt(parent -> -parent.nameLength))
-        .forEachOrdered(nested::extractMembers);
+        .forEachOrdered(this::extractMembers);
     List<Column> all = new ArrayList<>(stored);
-    all.addAll(nested.buildColumns());
+    all.addAll(buildColumns());
     return List.copyOf(all);
   }
 
@@ -81,6 +90,7 @@ final class NestedColumns {
     if (member == null) {
       return;
     }
+    memory.reserveText(member.text().length);
     ColumnBuilder column =
         columnsByType.computeIfAbsent(
             member.type(),

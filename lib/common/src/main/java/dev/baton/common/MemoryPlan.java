@@ -36,6 +36,7 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
               MemoryPool.READ_AHEAD,
               MemoryPool.MERGES,
               MemoryPool.SCANS,
+              MemoryPool.NESTED_FIELDS,
               MemoryPool.QUERIES));
 
   public static final MemoryPlan JOB =
@@ -47,6 +48,7 @@ public record MemoryPlan(MemoryPool responses, Set<MemoryPool> otherPools) {
               MemoryPool.RULE_STATE,
               MemoryPool.RULE_SNAPSHOTS,
               MemoryPool.RULE_RESULTS,
+              MemoryPool.NESTED_FIELDS,
               MemoryPool.DEFERRED_BATCHES,
               MemoryPool.READ_AHEAD,
               MemoryPool.NOTIFICATION_REQUESTS));

@@ -7,7 +7,7 @@ public enum MemoryPool {
   /** Unread responses on a node that serves no events. */
   SMALL_RESPONSES(1),
   /** Unread query results, exports and administrative lists. */
-  LARGE_RESPONSES(10),
+  LARGE_RESPONSES(9),
 
   /** Requests and their batches, from the first byte until the writer's ack. */
   HELD_BATCHES(16),
@@ -36,7 +36,7 @@ public enum MemoryPool {
   /** The encoded copy of that state while a snapshot is written or read. */
   RULE_SNAPSHOTS(17),
   /** Results of rules that workers have not committed. */
-  RULE_RESULTS(6),
+  RULE_RESULTS(5),
   /** Batches that are read again to apply costly rules. */
   DEFERRED_BATCHES(8),
   /** Requests to the recipients of alerts. */
@@ -45,6 +45,8 @@ public enum MemoryPool {
   MERGES(20),
   /** The columns and row buffers of running scan steps. */
   SCANS(6),
+  /** The temporary columns of large fields that queries and rules extract from objects. */
+  NESTED_FIELDS(1),
   /** The requests, state and replies of queries in progress. */
   QUERIES(20);
 
