@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,19 +82,29 @@ public final class RowSelection {
    * {@code endSeconds}. All other rows stay.
    */
   public void retainExactTimes(Block block, long startSeconds, long endSeconds) {
+    if (block.exactTimeColumn().valueCount() > 0) {
+      byte[] isOutside = clearMatches();
+      forEachExactTime(
+          block,
+          (time, position) -> {
+            long seconds = time.getEpochSecond();
+            isOutside[position] = (byte) (seconds < startSeconds || seconds >= endSeconds ? 1 : 0);
+          });
+      retainMatches(isOutside, true);
+    }
+  }
+
+  /** Passes the time and position of each row whose time the time column clamps. It is a read. */
+  public void forEachExactTime(Block block, ObjIntConsumer<Instant> action) {
     Column column = block.exactTimeColumn();
     if (size == 0 || column.valueCount() == 0) {
       return;
     }
     StringDictionary dictionary = column.readDictionary();
     ColumnValues times = readValues(column);
-    byte[] isOutside = clearMatches();
     for (int i = 0; i < times.size(); i++) {
-      long seconds = Instant.parse(dictionary.getString(times.codes()[i])).getEpochSecond();
-      isOutside[times.positions()[i]] =
-          (byte) (seconds < startSeconds || seconds >= endSeconds ? 1 : 0);
+      action.accept(Instant.parse(dictionary.getString(times.codes()[i])), times.positions()[i]);
     }
-    retainMatches(isOutside, true);
   }
 
   /** Decodes the selected values of {@code column}. The result is valid until the next read. */

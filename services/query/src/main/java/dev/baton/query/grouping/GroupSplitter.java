@@ -10,6 +10,7 @@ import dev.baton.scan.Numbers;
 import dev.baton.scan.RowSelection;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * Queues the key of each selected row for the next level of a grouping. Where a block has few pairs
@@ -73,7 +74,8 @@ final class GroupSplitter {
       KeyIndex index) {
     long firstBucket = computeBucket(block.minTimeNs(), granularitySeconds);
     long lastBucket = computeBucket(block.maxTimeNs(), granularitySeconds);
-    if (firstBucket == lastBucket) {
+    boolean hasClampedTimes = block.exactTimeColumn().valueCount() > 0;
+    if (firstBucket == lastBucket && !hasClampedTimes) {
       Arrays.fill(reserveCodes(rows.size()), 0, rows.size(), 0);
       splitByCode(
           rows.locateValues(block.timeColumn()),
@@ -89,7 +91,18 @@ final class GroupSplitter {
     for (int i = 0; i < values.size(); i++) {
       times[i] = computeBucket(times[i], granularitySeconds);
     }
-    splitByLong(KeyType.LONG, firstBucket, lastBucket, values, groups, parentCount, index);
+    if (hasClampedTimes) {
+      rows.copySelection()
+          .forEachExactTime(
+              block,
+              (time, position) ->
+                  times[position] = Math.floorDiv(time.getEpochSecond(), granularitySeconds));
+      LongSummaryStatistics buckets = Arrays.stream(times, 0, values.size()).summaryStatistics();
+      splitByLong(
+          KeyType.LONG, buckets.getMin(), buckets.getMax(), values, groups, parentCount, index);
+    } else {
+      splitByLong(KeyType.LONG, firstBucket, lastBucket, values, groups, parentCount, index);
+    }
   }
 
   private static long computeBucket(long timeNs, long granularitySeconds) {
