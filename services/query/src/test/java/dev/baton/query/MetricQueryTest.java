@@ -96,6 +96,23 @@ final class MetricQueryTest {
     assertThat(calculate("MAX", "orders").asLong()).isEqualTo(507);
   }
 
+  @Test
+  void totalOfARarelyExportedSeriesIsOnlyABaseline() {
+    long startNs = toNanos(START_SECONDS - 86_400);
+    SimulatedExporter frequent = new SimulatedExporter("frequent", false, startNs);
+    SimulatedExporter hourly = new SimulatedExporter("hourly", false, startNs);
+    exportOrders(frequent, 1, 10);
+    exportOrders(hourly, 500, 20);
+    exportOrders(hourly, 7, 3620);
+
+    JsonNode answer =
+        cluster.runQuery(
+            "shop",
+            "{'calculations': [{'op': 'SUM', 'column': 'orders'}], 'time_range': 7200, 'start_time': %d}"
+                .formatted(START_SECONDS));
+    assertThat(answer.at("/results/0/data/SUM(orders)").asLong()).isEqualTo(7);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "AVG,orders,use SUM for its increase", "P99,orders,RATE_SUM",

@@ -115,13 +115,15 @@ public final class CumulativeSeries<P> {
     Series series = seriesById.pollFirstEntry().getValue();
     ByteBuffer entries = series.entries;
     List<Integer> offsets = sortEntries(entries);
+    long firstTimeNs = entries.getLong(offsets.getFirst());
+    long intervalNs = offsets.size() > 1 ? entries.getLong(offsets.get(1)) - firstTimeNs : 0;
     P previous = null;
     for (int offset : offsets) {
       P point = decodePoint(entries, offset);
       int cell = entries.getInt(offset + CELL_OFFSET);
       if (cell != NO_CELL && previous != null) {
         onIncrease.accept(format.subtractPoint(point, previous), cell);
-      } else if (cell != NO_CELL && starts.isNewSeries(series.startNs, entries.getLong(offset))) {
+      } else if (cell != NO_CELL && starts.isNewSeries(series.startNs, firstTimeNs, intervalNs)) {
         onIncrease.accept(point, cell);
       }
       previous = point;

@@ -57,13 +57,17 @@ public final class SeriesStarts {
 
   /**
    * Some SDKs give every series the start time of its process. Such a series is new if its process
-   * has exported before without it.
+   * has exported before without it, unless its own interval is so long that a previous point would
+   * lie before the scan.
+   *
+   * @param intervalNs the time from its first point to its second, or 0 if it has only one
    */
-  boolean isNewSeries(long startNs, long firstTimeNs) {
+  boolean isNewSeries(long startNs, long firstTimeNs, long intervalNs) {
+    boolean hasProcessExported =
+        firstTimeNs - firstTimesByStartNs.getOrDefault(startNs, firstTimeNs) >= EXPORT_DURATION_NS;
     return startNs != 0
         && (startNs >= scanStartNs
-            || firstTimeNs - firstTimesByStartNs.getOrDefault(startNs, firstTimeNs)
-                >= EXPORT_DURATION_NS);
+            || (hasProcessExported && firstTimeNs - intervalNs >= scanStartNs));
   }
 
   private void addPoint(long startNs, long timeNs) {
