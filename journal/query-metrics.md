@@ -19,6 +19,8 @@ The start time is part of a series' identity. That separates restarts, and also 
 
 - Some SDKs give a new series the start time of its process. If a first point were always a baseline, the first error of a long-running service would count as 0. If it always counted,
   a process that begins to report would add its whole history. It counts if other points with that start time came earlier.
+  That alone counted the whole total of an hourly series beside a frequent one, so the series' own interval must also fit the scan. Two cases stay undecidable: an hourly series with one point
+  in the scan counts whole, and the first point of an old instrument whose start time no other point shares is only a baseline.
 - The specification says that a point whose start equals its time has an unknown start. But a millisecond clock can produce one by recording and flushing at once. We treat it as a baseline only if its scope is the Collector's.
 
 Honeycomb's `RATE_SUM` subtracts consecutive buckets of any field. Ours would give a different number there, so it refuses fields that are not counters. It divides by the bucket's width. A granularity
@@ -28,8 +30,9 @@ A trigger's bucket has at most 16 KiB, which cannot hold a point per series. Tri
 
 ## Names
 
-`parent.id` is a plausible field of an event, so refusing relational prefixes by syntax would break working queries. They are refused only if no event in the range has the field.
-The price is a 400, instead of an empty answer, for such a field in a range without it.
+`parent.id` is a plausible field of an event, so refusing relational prefixes by syntax would break working queries. They were first refused if no event in the range had the field.
+That gave a 400 for a real field in a quiet range, and its check needed feature level 2, so `root.name` counted 0 until finalization. Now a search with limit 1 over all times, which 0.1.0 nodes also execute,
+precedes the query. Only queries with such a prefix pay for it.
 
 ## Times
 

@@ -10,13 +10,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Applies the feature level to the operation that a request has asked for. */
 final class ExtendedQueries {
   private ExtendedQueries() {}
 
   /** Refuses what some node might not execute, and adds the check of names if all can. */
-  static ShardOperation prepareOperation(ShardOperation operation, FeatureGate features) {
+  static ShardOperation prepareOperation(
+      ShardOperation operation, FeatureGate features, Function<ShardOperation, byte[]> runSearch) {
     Set<String> columns = new LinkedHashSet<>();
     EventScope scope;
     if (operation instanceof ShardOperation.Aggregation aggregation) {
@@ -42,6 +44,7 @@ final class ExtendedQueries {
       }
       columns.add(filter.column());
     }
+    RelationalFields.checkColumns(scope.dataset(), List.copyOf(columns), runSearch);
     return features.isEnabled(Feature.EXTENDED_QUERIES)
         ? new ShardOperation.NameCheck(
             operation, scope.dataset(), scope.range(), List.copyOf(columns))

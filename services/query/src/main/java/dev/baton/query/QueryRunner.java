@@ -13,6 +13,7 @@ import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.MergeTask;
 import dev.baton.query.limits.MeteredOutput;
 import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.limits.QueryQueues;
 import dev.baton.query.limits.QueryScheduler;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
@@ -24,8 +25,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs a query's passes over the shards, and merges and renders large results on the scheduler.
@@ -35,6 +39,7 @@ record QueryRunner(
     Coordinator coordinator,
     QueryScheduler scheduler,
     QueryMemoryPool memoryPool,
+    QueryQueues queues,
     FeatureGate features) {
   /** Smaller partial results take less time on the calling thread than two handoffs would. */
   private static final long MIN_SCHEDULED_BYTES = 8 << 10;
@@ -42,23 +47,48 @@ record QueryRunner(
   /**
    * Returns the answer as JSON. It stops all work and throws once {@code abandonment} completes.
    */
-  byte[] runQuery(Coordinator.Query query, CompletionStage<?> abandonment) {
+  byte[] runQuery(
+      int environmentId, Supplier<Coordinator.Query> parser, CompletionStage<?> abandonment) {
     long startMs = ThreadEventLoop.readMonotonicMs();
+    CompletableFuture<String> stopReason =
+        new CompletableFuture<String>()
+            .completeOnTimeout(
+                Coordinator.TIMEOUT_MESSAGE, Coordinator.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    abandonment.thenRun(() -> stopReason.complete("the client has disconnected"));
+    CompletionStage<RuntimeException> cancellation =
+        stopReason.thenApply(UnavailableException::new);
     try {
-      return runPasses(query, startMs, abandonment);
+      return queues.runPaced(
+          environmentId,
+          cancellation,
+          () -> {
+            Coordinator.Query query = parser.get();
+            return () ->
+                queues.runWithMemoryRetries(
+                    environmentId, cancellation, () -> runAttempt(query, startMs, cancellation));
+          });
+    } finally {
+      stopReason.cancel(false); // Removes the timer.
+    }
+  }
+
+  private byte[] runAttempt(
+      Coordinator.Query query, long startMs, CompletionStage<RuntimeException> cancellation) {
+    Function<ShardOperation, byte[]> runOperation =
+        pass -> runPasses(query.withPass(query.consistency(), pass), startMs, cancellation);
+    ShardOperation operation =
+        ExtendedQueries.prepareOperation(query.operation(), features, runOperation);
+    try {
+      return runOperation.apply(operation);
     } catch (ConflictException derivedMetric) {
       features.requireFeature(Feature.EXTENDED_QUERIES, String.valueOf(derivedMetric.getMessage()));
-      return runPasses(
-          query.withPass(query.consistency(), deriveMetrics(query.operation())),
-          startMs,
-          abandonment);
+      return runOperation.apply(deriveMetrics(operation));
     }
   }
 
   /** Throws {@link ConflictException} if it meets a metric that {@code query} does not derive. */
-  byte[] runPasses(Coordinator.Query query, long startMs, CompletionStage<?> abandonment) {
-    CompletionStage<RuntimeException> cancellation =
-        abandonment.thenApply(_ -> new UnavailableException("the client has disconnected"));
+  byte[] runPasses(
+      Coordinator.Query query, long startMs, CompletionStage<RuntimeException> cancellation) {
     QueryScheduler.TaskGroup tasks =
         scheduler.createGroup(query.environmentId(), Coordinator.TIMEOUT_MS);
     cancellation.thenAccept(tasks::cancelTasks);

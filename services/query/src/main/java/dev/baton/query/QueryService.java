@@ -16,15 +16,18 @@ import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.execution.ShardExecutor;
 import dev.baton.query.limits.QueryAdmission;
 import dev.baton.query.limits.QueryMemoryPool;
+import dev.baton.query.limits.QueryQueues;
 import dev.baton.query.limits.QueryScheduler;
 import dev.baton.query.limits.ScratchMemory;
 import dev.baton.replica.Shards;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,6 +80,7 @@ public final class QueryService implements Service {
                 new Coordinator.LocalNode(node.self().name(), executor::executeRequest)),
             scheduler,
             memory,
+            new QueryQueues(),
             features);
     this.meters = node.cluster().meters();
   }
@@ -128,6 +132,19 @@ public final class QueryService implements Service {
     return HEAP_BYTES_PER_BODY_BYTE * body.length + HEAP_BYTES_PER_ELEMENT * elementCount;
   }
 
+  private static Coordinator.Query parseQuery(
+      QueryRoutes.QueryRoute route,
+      HttpRequest request,
+      MapLease.Confirmation confirmation,
+      MemoryMeter memory) {
+    Coordinator.Query query =
+        confirmation.isComplete()
+            ? route.parser().apply(request, confirmation.environment())
+            : parseStaleQuery(route, request, confirmation.environment());
+    memory.addBytes(query.operation().estimateFilterBytes());
+    return query;
+  }
+
   /** Refuses retryably, unless the request accepts an answer that may lack partitions. */
   private static Coordinator.Query parseStaleQuery(
       QueryRoutes.QueryRoute route, HttpRequest request, Environment environment) {
@@ -164,17 +181,11 @@ public final class QueryService implements Service {
                   .openReservation(environment.id(), "use fewer or shorter filter values")) {
         memory.addBytes(estimateParsedBytes(request.body()));
         MapLease.Confirmation confirmation = confirmPartitions.apply(environment);
-        Coordinator.Query query =
-            confirmation.isComplete()
-                ? route.parser().apply(request, confirmation.environment())
-                : parseStaleQuery(route, request, confirmation.environment());
-        memory.addBytes(query.operation().estimateFilterBytes());
-        query =
-            query.withPass(
-                query.consistency(),
-                ExtendedQueries.prepareOperation(query.operation(), runner.features()));
+        Supplier<Coordinator.Query> parser = () -> parseQuery(route, request, confirmation, memory);
         return HttpResponse.of(
-            200, "application/json", runner.runQuery(query, request.abandonment()));
+            200,
+            "application/json",
+            runner.runQuery(environment.id(), parser, request.abandonment()));
       } catch (UnavailableException e) {
         meters.counter("baton.query.unavailable").increment();
         throw e;

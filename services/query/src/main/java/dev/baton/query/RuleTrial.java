@@ -1,12 +1,10 @@
 package dev.baton.query;
 
 import dev.baton.common.ConflictException;
-import dev.baton.common.Feature;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.Environment;
-import dev.baton.query.coordination.Coordinator;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Consistency;
 import dev.baton.query.spec.EventScope;
@@ -31,6 +29,7 @@ import java.util.stream.Stream;
 public final class RuleTrial {
   private static final long RANGE_SECONDS = 600;
   private static final long TIMEOUT_MS = 1000;
+  private static final long SEARCH_TIMEOUT_MS = 5000;
   private static final Filter IS_DATA_POINT =
       new Filter("meta.signal_type", FilterOperator.EQUAL, "metric");
 
@@ -53,14 +52,25 @@ public final class RuleTrial {
       FilterCombination combination,
       List<Calculation> calculations,
       List<String> columns) {
-    List<String> relationalColumns =
-        columns.stream()
-            .filter(
-                column -> ShardOperation.NameCheck.RELATIONAL_PREFIX.matcher(column).lookingAt())
-            .distinct()
-            .toList();
-    if (relationalColumns.isEmpty()
-        && calculations.stream().allMatch(calculation -> calculation.column() == null)) {
+    try {
+      RelationalFields.checkColumns(
+          dataset, columns, search -> runTrial(environment, search, SEARCH_TIMEOUT_MS));
+      checkCalculations(environment, dataset, filters, combination, calculations);
+    } catch (ConflictException derivedMetric) {
+      throw new InvalidInputException(
+          Aggregate.describeDerivedMetric(derivedMetric), derivedMetric);
+    } catch (UnavailableException _) {
+      // The rule's status reports a refused metric once the jobs meet it.
+    }
+  }
+
+  private void checkCalculations(
+      Environment environment,
+      String dataset,
+      List<Filter> filters,
+      FilterCombination combination,
+      List<Calculation> calculations) {
+    if (calculations.stream().allMatch(calculation -> calculation.column() == null)) {
       return;
     }
     TimeRange range =
@@ -80,23 +90,17 @@ public final class RuleTrial {
                 null),
             new Ranking(List.of(), List.of(), 1),
             true);
-    if (runner.features().isEnabled(Feature.EXTENDED_QUERIES)) {
-      operation = new ShardOperation.NameCheck(operation, dataset, range, relationalColumns);
-    }
-    runTrial(
-        QueryRoutes.createQuery(environment, new Consistency(List.of(), true, null), operation));
+    runTrial(environment, operation, TIMEOUT_MS);
   }
 
-  private void runTrial(Coordinator.Query query) {
-    CompletableFuture<Boolean> timeout =
-        new CompletableFuture<Boolean>().completeOnTimeout(true, TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    try {
-      runner.runPasses(query, ThreadEventLoop.readMonotonicMs(), timeout);
-    } catch (ConflictException derivedMetric) {
-      throw new InvalidInputException(
-          Aggregate.describeDerivedMetric(derivedMetric), derivedMetric);
-    } catch (UnavailableException _) {
-      // The rule's status reports a refused metric once the jobs meet it.
-    }
+  private byte[] runTrial(Environment environment, ShardOperation operation, long timeoutMs) {
+    return runner.runPasses(
+        QueryRoutes.createQuery(environment, new Consistency(List.of(), true, null), operation),
+        ThreadEventLoop.readMonotonicMs(),
+        new CompletableFuture<RuntimeException>()
+            .completeOnTimeout(
+                new UnavailableException("the trial exceeded " + timeoutMs + " ms"),
+                timeoutMs,
+                TimeUnit.MILLISECONDS));
   }
 }

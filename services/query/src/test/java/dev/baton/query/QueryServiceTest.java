@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.block.BlockBuilder;
 import dev.baton.common.BatonException;
 import dev.baton.common.Conditions;
 import dev.baton.common.ErrorCode;
@@ -15,6 +16,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.History;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -306,6 +308,49 @@ final class QueryServiceTest {
     cluster.featureLevel = FeatureGate.INITIAL_LEVEL;
     assertThatThrownBy(() -> cluster.runQuery("api", spec))
         .hasMessageContaining("needs feature level 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureGate.INITIAL_LEVEL, FeatureGate.SUPPORTED_LEVEL})
+  void relationalPrefixIsRefusedUnlessTheDatasetHasThatFieldAtAnyTime(int featureLevel) {
+    cluster.featureLevel = featureLevel;
+    cluster.appendEvents(
+        1,
+        ENVIRONMENT,
+        List.of(
+            createEvent("api", 100_000, Map.of("parent.id", 7L)),
+            createEvent("web", 0, Map.of("root.name", "a"))));
+    String spec = "{'filters': [{'column': '%s', 'op': 'exists'}]}";
+
+    assertThat(countEvents(spec.formatted("parent.id"))).isZero();
+    assertThatThrownBy(() -> countEvents(spec.formatted("root.name")))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("relational prefix \"root.\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1500", "2300"})
+  void seriesHasExactBucketsOutsideTheRangeOfNanoseconds(String year) {
+    Instant start = Instant.parse(year + "-01-01T00:00:00Z");
+    BlockBuilder builder = new BlockBuilder();
+    builder.setDataset(new byte[] {'a'}, 0, 1);
+    for (int seconds : List.of(1, 61, 62)) {
+      builder.beginRow();
+      builder.setTime(start.plusSeconds(seconds));
+      builder.endRow();
+    }
+    byte[] block = builder.build();
+    cluster.nodes.subList(0, 2).forEach(node -> node.appendBlock(0, ENVIRONMENT, block));
+
+    JsonNode series =
+        cluster
+            .runQuery(
+                "a",
+                Map.of("start_time", start.getEpochSecond(), "time_range", 600, "granularity", 60))
+            .required("series");
+    assertThat(series.findValuesAsText("time"))
+        .containsExactly(start.toString(), start.plusSeconds(60).toString());
+    assertThat(series.findValuesAsText("COUNT")).containsExactly("1", "2");
   }
 
   @Test

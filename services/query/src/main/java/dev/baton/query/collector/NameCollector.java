@@ -1,15 +1,12 @@
 package dev.baton.query.collector;
 
 import dev.baton.block.Block;
-import dev.baton.common.InvalidInputException;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.spec.Coverage;
 import dev.baton.query.spec.EventScope;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.DatasetFilter;
-import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
-import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import java.io.IOException;
@@ -18,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +78,6 @@ final class NameCollector implements Collector {
 
   @Override
   public PassResult finishPass(List<Coverage> coverage) {
-    missingColumns.keySet().forEach(NameCollector::refuseRelationalField);
     return switch (delegate.finishPass(coverage)) {
       case PassResult.NextPass next ->
           new PassResult.NextPass(check.withOperation(next.operation()));
@@ -102,23 +97,11 @@ final class NameCollector implements Collector {
     };
   }
 
-  /** A histogram has no field of its own name. */
   private static RowFilter compileExistence(String column) {
     return RowFilter.compile(
         DatasetFilter.of(DatasetFilter.ALL_DATASETS),
-        List.of(
-            new Filter(column, FilterOperator.EXISTS, null),
-            new Filter("metric.name", FilterOperator.EQUAL, column)),
+        ShardOperation.NameCheck.listExistenceFilters(column),
         FilterCombination.OR);
-  }
-
-  private static void refuseRelationalField(String column) {
-    Matcher prefix = ShardOperation.NameCheck.RELATIONAL_PREFIX.matcher(column);
-    if (prefix.lookingAt()) {
-      throw new InvalidInputException(
-          "no event in the time range has the field \"%s\", and the relational prefix \"%s\" is not supported; query those spans, and filter by their trace.trace_id"
-              .formatted(column, prefix.group()));
-    }
   }
 
   private boolean isAnyNameMissing() {

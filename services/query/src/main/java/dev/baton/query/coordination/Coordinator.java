@@ -34,6 +34,10 @@ public final class Coordinator {
   /** The time limit of a query, with all its passes. */
   public static final long TIMEOUT_MS = 30_000;
 
+  public static final String TIMEOUT_MESSAGE =
+      "the query exceeded its time limit of %d ms; shorten the time range, or send fewer large queries at once"
+          .formatted(TIMEOUT_MS);
+
   private final EventLoop loop;
   private final ReplicaDirectory directory;
   private final Counter hedgeCounter;

@@ -94,10 +94,7 @@ final class ScatterGather {
             TIMEOUT_MS - getElapsedMs(),
             () ->
                 answer.completeExceptionally(
-                    new UnavailableException(
-                        "the query exceeded its time limit of "
-                            + TIMEOUT_MS
-                            + " ms; shorten the time range")));
+                    new UnavailableException(Coordinator.TIMEOUT_MESSAGE)));
     Runnable cancelCalls =
         () -> {
           timer.cancel();

@@ -18,6 +18,8 @@ public final class QueryMemoryPool {
 
   private static final long SMALL_QUERY_BYTES = 1 << 20;
 
+  private static final String SHARE_REFUSAL = "the environment's queries use its share";
+
   private final long maxQueryBytes;
   private final long maxTotalBytes;
   private final FairShare shares;
@@ -45,6 +47,11 @@ public final class QueryMemoryPool {
   /** Opens a reservation that is related to no other. */
   public Reservation openReservation(int environmentId, String advice) {
     return openReservation(environmentId, ThreadLocalRandom.current().nextLong(), advice);
+  }
+
+  /** Recognizes the refusal of any node's pool, of which an RPC transfers only the message. */
+  static boolean isShareRefusal(UnavailableException failure) {
+    return String.valueOf(failure.getMessage()).contains(SHARE_REFUSAL);
   }
 
   public long getReservedBytes() {
@@ -108,8 +115,8 @@ public final class QueryMemoryPool {
         // A retry cannot help a query whose own parts fill the share.
         checkQueryLimit(bytesByQueryId.getOrDefault(queryId, 0L) + bytes);
         throw new UnavailableException(
-            "the environment's queries use its share of the node's %d MiB of query memory; retry, or %s"
-                .formatted(maxTotalBytes >> 20, advice));
+            "%s of the node's %d MiB of query memory; retry, or %s"
+                .formatted(SHARE_REFUSAL, maxTotalBytes >> 20, advice));
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.baton.query.limits;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which quantum runs next. Environments get equal shares of the threads, and then of the
  * time. Within one, it is a multilevel feedback queue: a query's priority falls as it uses time,
- * and within a level the oldest runs first, which keeps few large queries in memory at once.
+ * and within a level the oldest runs first, which keeps few large queries in memory at once. While
+ * an environment has several threads, its oldest query gets every other turn, so that a stream of
+ * new queries cannot keep all from finishing.
  *
  * <p>A step cannot be preempted, and a tenant can make one last for seconds. So while a quantum
  * overruns, an environment that has no thread gets a spare one. Not thread-safe.
@@ -35,6 +38,17 @@ final class RunQueue<T> {
     private int runningCount;
     private long virtualTimeNs = currentVirtualTimeNs;
     private long lastQuantumNs;
+    private boolean isOldestNext;
+
+    Quantum<T> removeNextQuantum() {
+      isOldestNext = !isOldestNext && runningCount > 0;
+      Quantum<T> quantum =
+          isOldestNext
+              ? Collections.min(waiting, Comparator.comparingLong(Quantum::arrivalOrder))
+              : waiting.element();
+      waiting.remove(quantum);
+      return quantum;
+    }
 
     boolean isAheadOf(Share other) {
       return runningCount != other.runningCount
@@ -79,9 +93,9 @@ final class RunQueue<T> {
     if (next == null) {
       return null;
     }
+    Quantum<T> quantum = next.removeNextQuantum();
     next.runningCount++;
     currentVirtualTimeNs = Math.max(currentVirtualTimeNs, next.virtualTimeNs);
-    Quantum<T> quantum = next.waiting.remove();
     startTimesNs.put(quantum, nowNs);
     return quantum;
   }

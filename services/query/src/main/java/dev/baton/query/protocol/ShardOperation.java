@@ -8,8 +8,8 @@ import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.Ranking;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.Filter;
+import dev.baton.scan.FilterOperator;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What a node computes from its replicas. */
@@ -58,10 +58,13 @@ public sealed interface ShardOperation {
   record NameCheck(ShardOperation operation, String dataset, TimeRange range, List<String> columns)
       implements ShardOperation {
     /**
-     * Honeycomb resolves these on other spans of the trace. An event's own field may also have one.
+     * An event has {@code column} if it matches any of these. A histogram has no field of its name.
      */
-    public static final Pattern RELATIONAL_PREFIX =
-        Pattern.compile("(root|parent|child|none|any[23]?)\\.");
+    public static List<Filter> listExistenceFilters(String column) {
+      return List.of(
+          new Filter(column, FilterOperator.EXISTS, null),
+          new Filter("metric.name", FilterOperator.EQUAL, column));
+    }
 
     public NameCheck withOperation(ShardOperation next) {
       return new NameCheck(next, dataset, range, columns);

@@ -30,6 +30,17 @@ final class QuerySchedulerTest {
   }
 
   @Test
+  void newQueriesCannotStarveTheOldest() {
+    RunQueue<String> queue = new RunQueue<>(2, 0);
+    queue.addQuantum(new RunQueue.Quantum<>(1, 3, 0, "oldest"));
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 1, "new"));
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 2, "newest"));
+
+    assertThat(queue.startQuantum(0).work()).isEqualTo("new");
+    assertThat(queue.startQuantum(0).work()).isEqualTo("oldest");
+  }
+
+  @Test
   void smallQueryOvertakesLargeOneOfItsEnvironment() throws Exception {
     QueryScheduler.TaskGroup large = createGroup(1);
     CompletableFuture<Void> endless = large.submitTask(_ -> true);

@@ -1,0 +1,81 @@
+package dev.baton.query.limits;
+
+import dev.baton.common.Backoff;
+import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The queues in which a coordinator's queries wait for others of their environment. Thread-safe; it
+ * blocks its caller, and throws the value of {@code cancellation} if that completes meanwhile.
+ */
+public final class QueryQueues {
+  private static final int START_PERMIT_COUNT = 4;
+  private static final long START_PERMIT_MS = 40;
+  private static final int MAX_RETRY_COUNT = 3;
+  private static final Backoff RETRY_BACKOFF = new Backoff(1000, 2000);
+
+  private final EnvironmentPermits starts = new EnvironmentPermits(START_PERMIT_COUNT);
+  private final EnvironmentPermits retries = new EnvironmentPermits(1);
+
+  /** Parses a query, and returns the rest of its execution. */
+  @FunctionalInterface
+  public interface Preparation<T> {
+    Supplier<T> prepareQuery();
+  }
+
+  /**
+   * Paces an environment's burst of slow queries. Parsing, encoding and decoding them takes threads
+   * that serve all environments in arrival order. A query that ends sooner returns its permit then.
+   */
+  public <T> T runPaced(
+      int environmentId,
+      CompletionStage<RuntimeException> cancellation,
+      Preparation<T> preparation) {
+    try (EnvironmentPermits.Permit permit = starts.acquirePermit(environmentId, cancellation)) {
+      Supplier<T> query = preparation.prepareQuery();
+      permit.releaseAfter(START_PERMIT_MS);
+      return query.get();
+    }
+  }
+
+  /**
+   * Runs {@code query}. Those of an environment that find its memory share full start again one at
+   * a time, because together they would keep failing one another.
+   */
+  public <T> T runWithMemoryRetries(
+      int environmentId, CompletionStage<RuntimeException> cancellation, Supplier<T> query) {
+    try {
+      return query.get();
+    } catch (UnavailableException e) {
+      if (!QueryMemoryPool.isShareRefusal(e)) {
+        throw e;
+      }
+    }
+    try (EnvironmentPermits.Permit _ = retries.acquirePermit(environmentId, cancellation)) {
+      return retryQuery(cancellation, query);
+    }
+  }
+
+  private static <T> T retryQuery(
+      CompletionStage<RuntimeException> cancellation, Supplier<T> query) {
+    for (int retryCount = 1; ; retryCount++) {
+      try {
+        return query.get();
+      } catch (UnavailableException e) {
+        if (retryCount == MAX_RETRY_COUNT || !QueryMemoryPool.isShareRefusal(e)) {
+          throw e;
+        }
+      }
+      // Lets the query of another coordinator finish.
+      CompletableFuture<Boolean> delay = new CompletableFuture<>();
+      cancellation.thenAccept(delay::completeExceptionally);
+      long delayMs = RETRY_BACKOFF.drawDelayMs(retryCount, ThreadLocalRandom.current());
+      Futures.awaitResult(delay.completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS));
+    }
+  }
+}
