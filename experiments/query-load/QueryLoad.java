@@ -27,7 +27,7 @@ void main(String[] arguments) throws Exception {
   }
 }
 
-void timeIsolation(int seconds) throws InterruptedException {
+void timeIsolation(int seconds) throws IOException, InterruptedException {
   TestEnvironment small = createTenant(1, _ -> Map.of("data", Map.of("v", 1)));
   TestEnvironment heavy =
       createTenant(
@@ -146,6 +146,43 @@ void timeIsolation(int seconds) throws InterruptedException {
           cluster
               .connectRole(ClusterFile.INGEST, sloTenant.ingestKey())
               .post("/1/events/data", Map.of("v", 1)));
+  runWebhookScenario(small, seconds);
+}
+
+/** The kernel completes the connections in the socket's backlog, and nothing answers them. */
+void runWebhookScenario(TestEnvironment small, int seconds)
+    throws IOException, InterruptedException {
+  try (ServerSocket recipient = new ServerSocket(0, 4096, InetAddress.getLoopbackAddress())) {
+    List<TestEnvironment> tenants =
+        IntStream.range(0, 33)
+            .parallel()
+            .mapToObj(_ -> createWebhookTenant(recipient.getLocalPort()))
+            .toList();
+    runScenario(
+        "33 environments, 100 hanging webhooks each",
+        small,
+        seconds,
+        tenants.size(),
+        client ->
+            cluster
+                .connectRole(ClusterFile.INGEST, tenants.get(client).ingestKey())
+                .post("/1/events/data", Map.of("v", 1)));
+    recipient.setSoTimeout(1000);
+    recipient.accept().close(); // Throws unless the triggers have fired.
+  }
+}
+
+TestEnvironment createWebhookTenant(int port) {
+  TestEnvironment tenant = createTenant(0, _ -> Map.of());
+  for (int rule = 0; rule < 100; rule++) {
+    connectNode(tenant, rule)
+        .post(
+            "/1/triggers/data",
+            parseJson(
+                "{'name': 'trigger', 'frequency': 1, 'query': {}, 'threshold': {'op': '>', 'value': 0}, 'recipients': [{'type': 'webhook', 'target': 'http://127.0.0.1:%d/%d'}]}"
+                    .formatted(port, rule)));
+  }
+  return tenant;
 }
 
 /** Probes in an open loop, and times each probe from its scheduled start. */
