@@ -27,21 +27,28 @@ import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unusual but real input, from the client to the answers of queries and rules. */
 class UnusualInputsIT {
   private static final int PARTITION_COUNT = 2;
+  private static final String ORIGIN = "https://shop.example";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @RegisterExtension static final ProcessCluster cluster = new ProcessCluster();
@@ -130,6 +137,88 @@ class UnusualInputsIT {
         "the trigger fires", TIMEOUT, () -> fetchJson(path).path("triggered").asBoolean());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "metrics, 0a14121212100a0171220b0a09210700000000000000, not a gauge",
+    "traces, 0a0a120812062a040a026869, no span_id"
+  })
+  void reportsProtobufThatItDoesNotUnderstand(String signal, String hex, String expectedCause) {
+    createTenant("protobuf-" + signal);
+    HttpResponse<String> response = postProtobuf("/v1/" + signal, hex);
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains(expectedCause);
+    assertThat(tenant.listEvents()).isEmpty();
+  }
+
+  @Test
+  void storesASpanOfTheRetiredFieldAndALogWhoseTraceIdIsText() {
+    createTenant("retired");
+    String traceId = "4f2a9c0e6b1d48a7935e0c7b2d6f81aa";
+    // The tag c23e is field 1000 of ResourceSpans.
+    postProtobuf("/v1/traces", "0a21c23e1e121c0a10" + traceId + "1208eee19b7ec3c1b174");
+    postProtobuf(
+        "/v1/logs", "0a26122412224a20" + HexFormat.of().formatHex(traceId.getBytes(UTF_8)));
+
+    assertThat(tenant.listEvents()).hasSize(2);
+    assertThat(runQuery("__all__", "'breakdowns':['trace.trace_id']"))
+        .containsExactly(traceId + " 2");
+  }
+
+  @Test
+  void reportsOnlyTheInvalidSpanOfARequest() {
+    createTenant("partial");
+    String spans =
+        Stream.of("eee19b7ec3c1b174", "abcd", "eee19b7ec3c1b175")
+            .map("{'traceId':'4f2a9c0e6b1d48a7935e0c7b2d6f81aa','spanId':'%s'}"::formatted)
+            .collect(Collectors.joining(","));
+    HttpResponse<String> response =
+        postJson("/v1/traces", "{'resourceSpans':[{'scopeSpans':[{'spans':[" + spans + "]}]}]}");
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).contains("\"rejectedSpans\":\"1\"", "errorMessage");
+    assertThat(tenant.listEvents()).hasSize(2);
+  }
+
+  @Test
+  void storesAResentBatchOfLogsOnceAndLogsWithInvalidValues() {
+    createTenant("logs");
+    long startMs = Instant.now().minusSeconds(10).toEpochMilli();
+    String batch =
+        IntStream.range(0, 10)
+            .mapToObj(index -> "{'timeUnixNano':'%d000000'}".formatted(startMs + 7L * index))
+            .collect(Collectors.joining(","));
+    for (String records :
+        List.of(batch, batch, "{'traceId':'0'},{'timeUnixNano':'-6795364578871345152'}")) {
+      postJson("/v1/logs", "{'resourceLogs':[{'scopeLogs':[{'logRecords':[" + records + "]}]}]}");
+    }
+
+    assertThat(tenant.listEvents()).hasSize(12);
+    assertThat(runQuery("__all__", "'breakdowns':['trace.trace_id']")).containsExactly("null 12");
+  }
+
+  @Test
+  void allowsTheRequestsOfABrowser() throws Exception {
+    createTenant("browser");
+    String headerNames = "content-type,x-honeycomb-team";
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(tenant.getUrl("ingest-1") + "/v1/traces"))
+            .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+            .header("Origin", ORIGIN)
+            .header("Access-Control-Request-Method", "POST")
+            .header("Access-Control-Request-Headers", headerNames)
+            .build();
+    HttpResponse<String> preflight =
+        cluster.client().http().send(request, HttpResponse.BodyHandlers.ofString());
+
+    assertThat(preflight.headers().firstValue("Access-Control-Allow-Headers"))
+        .hasValue(headerNames);
+    for (HttpResponse<String> response : List.of(preflight, postJson("/v1/traces", "{}"))) {
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThat(response.headers().firstValue("Access-Control-Allow-Origin")).hasValue("*");
+    }
+  }
+
   /**
    * Sends a failed span, an oversized one, and one that ends before its start, all sampled 1 in 4.
    */
@@ -179,23 +268,40 @@ class UnusualInputsIT {
   }
 
   private JsonNode postDeflatedBatch(byte[] body) {
+    HttpResponse<String> response =
+        postWithRetries(
+            "/1/batch/shop", body, "Content-Encoding", "deflate", "Idempotency-Key", "key");
+    return Json.parse(response.body().getBytes(UTF_8), JsonNode.class);
+  }
+
+  private HttpResponse<String> postJson(String path, String singleQuoted) {
+    return postWithRetries(
+        path,
+        Json.toBytes(parseJson(singleQuoted)),
+        "Content-Type",
+        "application/json",
+        "Origin",
+        ORIGIN);
+  }
+
+  private HttpResponse<String> postProtobuf(String path, String hex) {
+    return postWithRetries(
+        path,
+        HexFormat.of().parseHex(hex),
+        "Content-Type",
+        "application/x-protobuf",
+        "Idempotency-Key",
+        "key");
+  }
+
+  private HttpResponse<String> postWithRetries(String path, byte[] body, String... headers) {
     return Deadline.after(TIMEOUT)
         .retryCall(() -> {
-          HttpResponse<String> response =
-              tenant
-                  .postBody(
-                      "ingest-3",
-                      "/1/batch/shop",
-                      body,
-                      "Content-Encoding",
-                      "deflate",
-                      "Idempotency-Key",
-                      "key")
-                  .join();
+          HttpResponse<String> response = tenant.postBody("ingest-3", path, body, headers).join();
           if (response.headers().firstValue("Retry-After").isPresent()) {
             throw new UnavailableException(response.body());
           }
-          return Json.parse(response.body().getBytes(UTF_8), JsonNode.class);
+          return response;
         });
   }
 
