@@ -23,13 +23,22 @@ record ExtremeInputs(RandomGenerator random) {
   /** A request to a query node, which is a {@code GET} if it has no body. */
   record Request(String path, Map<String, Object> body) {}
 
-  /** Returns one batch that is extreme in each of its dimensions, in a random order. */
+  /** Returns more events than an ingest node with the smallest heap accepts in one request. */
+  static Batch createLargestBatch() {
+    return createBatch(3_000_000, row -> "\"v\":" + row % 10);
+  }
+
+  /**
+   * Returns one batch that is extreme in each of its dimensions, within the limits of the smallest
+   * ingest heap, in a random order.
+   */
   List<Batch> generateBatches() {
     String longText = generateText(900_000);
     List<Batch> batches =
         new ArrayList<>(
             List.of(
-                createBatch(3_000_000, row -> "\"v\":" + row % 10),
+                createBatch(2_000_000, row -> "\"v\":" + row % 10),
+                createBatch(60, _ -> "\"nested\":{\"id\":\"" + generateText(1_000_000) + "\"}"),
                 createBatch(
                     500_000, row -> "\"id\":%d,\"v\":%d.5".formatted(random.nextLong(), row)),
                 createBatch(

@@ -56,13 +56,14 @@ class ExtremeLoadIT {
   @Test
   void noNodeExitsAndEveryAckedEventIsCounted() throws Exception {
     cluster.startCluster(new LocalOptions().setPartitionCount(PARTITION_COUNT));
-    // A smaller ingest heap would lower the limits of a batch, which IngestLimitsIT covers.
     cluster
         .nodes()
         .restartWithHeaps(
             Map.of(
                 "ingest",
-                1024,
+                NodeSpecification.MIN_HEAP_MB,
+                "controller",
+                NodeSpecification.MIN_HEAP_MB,
                 "query",
                 NodeSpecification.MIN_QUERY_HEAP_MB,
                 "job",
@@ -76,14 +77,19 @@ class ExtremeLoadIT {
     List<ExtremeInputs.Batch> batches = inputs.generateBatches();
     String counterPath = createRules(api, inputs);
 
-    CompletableFuture<Void> ingest =
-        CompletableFuture.runAsync(() -> batches.forEach(batch -> sendBatch(tenant, batch)));
-    runClients(tenant, CLIENT_COUNT, true, () -> !ingest.isDone());
-    ingest.join();
+    ExtremeInputs.Batch largestBatch = ExtremeInputs.createLargestBatch();
+    sendBatch(tenant, largestBatch, 413);
+    sendBatchesDuringQueries(tenant, batches);
+    // The other roles must also survive what only a larger ingest node accepts.
+    assertNoNodeHasExited();
+    cluster.nodes().restartWithHeaps(Map.of("ingest", 1024));
+    sendBatchesDuringQueries(tenant, List.of(largestBatch));
     AtomicInteger remainingCount = new AtomicInteger(FINAL_QUERY_COUNT);
     runClients(tenant, FINAL_CLIENT_COUNT, false, () -> remainingCount.getAndDecrement() > 0);
 
-    long eventCount = batches.stream().mapToLong(ExtremeInputs.Batch::eventCount).sum();
+    long eventCount =
+        largestBatch.eventCount()
+            + batches.stream().mapToLong(ExtremeInputs.Batch::eventCount).sum();
     assertFinalCount(
         eventCount, () -> api.post("/1/query/__all__", Map.of()).at("/results/0/data/COUNT"));
     assertFinalCount(eventCount, () -> api.get(counterPath).path("matched_count"));
@@ -128,7 +134,14 @@ class ExtremeLoadIT {
     return counterPath;
   }
 
-  private void sendBatch(IngestTenant tenant, ExtremeInputs.Batch batch) {
+  private void sendBatchesDuringQueries(IngestTenant tenant, List<ExtremeInputs.Batch> batches) {
+    CompletableFuture<Void> ingest =
+        CompletableFuture.runAsync(() -> batches.forEach(batch -> sendBatch(tenant, batch, 200)));
+    runClients(tenant, CLIENT_COUNT, true, () -> !ingest.isDone());
+    ingest.join();
+  }
+
+  private void sendBatch(IngestTenant tenant, ExtremeInputs.Batch batch, int expectedStatus) {
     String idempotencyKey = UUID.randomUUID().toString();
     HttpResponse<String> response =
         Deadline.after(TIMEOUT)
@@ -147,7 +160,7 @@ class ExtremeLoadIT {
                       .join();
                 },
                 attempt -> !ApiException.isRetryable(attempt.statusCode()));
-    assertThat(response.statusCode()).withFailMessage(response::body).isEqualTo(200);
+    assertThat(response.statusCode()).withFailMessage(response::body).isEqualTo(expectedStatus);
   }
 
   private void runClients(
