@@ -6,10 +6,12 @@ import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
 import dev.baton.query.limits.RunQueue.Quantum;
 import dev.baton.scan.RowSelection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -83,25 +85,40 @@ public final class QueryScheduler implements Service {
     executor.shutdown();
   }
 
-  private synchronized void startThreads() {
+  /** Starting or waking a thread can yield the core, so it must not happen under the lock. */
+  private void startThreads() {
+    for (Quantum<Submission> first : startQuanta()) {
+      try {
+        executor.execute(() -> runQuanta(first));
+      } catch (RejectedExecutionException _) {
+        first.work().group().cancelTasks(new UnavailableException("the node is stopping"));
+        runQuanta(first);
+      }
+    }
+  }
+
+  private synchronized List<Quantum<Submission>> startQuanta() {
+    List<Quantum<Submission>> started = new ArrayList<>();
     if (isClosed) {
-      return;
+      return started;
     }
     for (Quantum<Submission> next = queue.startQuantum(System.nanoTime());
         next != null;
         next = queue.startQuantum(System.nanoTime())) {
-      Quantum<Submission> first = next;
-      executor.execute(() -> runQuanta(first));
+      started.add(next);
     }
     if (!isOverrunCheckScheduled && queue.isAwaitingOverrun()) {
       isOverrunCheckScheduled = true;
       CompletableFuture.delayedExecutor(RunQueue.OVERRUN_NS, TimeUnit.NANOSECONDS, Runnable::run)
           .execute(this::checkOverruns);
     }
+    return started;
   }
 
-  private synchronized void checkOverruns() {
-    isOverrunCheckScheduled = false;
+  private void checkOverruns() {
+    synchronized (this) {
+      isOverrunCheckScheduled = false;
+    }
     startThreads();
   }
 
@@ -112,10 +129,13 @@ public final class QueryScheduler implements Service {
   }
 
   /** Returns the calling thread's next quantum. */
-  private synchronized @Nullable Quantum<Submission> finishQuantum(Quantum<Submission> quantum) {
-    long nowNs = System.nanoTime();
-    queue.finishQuantum(quantum, nowNs);
-    Quantum<Submission> next = queue.startQuantum(nowNs);
+  private @Nullable Quantum<Submission> finishQuantum(Quantum<Submission> quantum) {
+    Quantum<Submission> next;
+    synchronized (this) {
+      long nowNs = System.nanoTime();
+      queue.finishQuantum(quantum, nowNs);
+      next = queue.startQuantum(nowNs);
+    }
     startThreads();
     return next;
   }
