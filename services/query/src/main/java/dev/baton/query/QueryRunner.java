@@ -63,13 +63,24 @@ record QueryRunner(
           cancellation,
           () -> {
             Coordinator.Query query = parser.get();
-            return () ->
-                queues.runWithMemoryRetries(
-                    environmentId, cancellation, () -> runAttempt(query, startMs, cancellation));
+            return () -> runInTurn(query, startMs, cancellation);
           });
     } finally {
       stopReason.cancel(false); // Removes the timer.
     }
+  }
+
+  private byte[] runInTurn(
+      Coordinator.Query query, long startMs, CompletionStage<RuntimeException> cancellation) {
+    int environmentId = query.environmentId();
+    return queues.runWithSlowQueryLimit(
+        environmentId,
+        cancellation,
+        attemptCancellation ->
+            queues.runWithMemoryRetries(
+                environmentId,
+                attemptCancellation,
+                () -> runAttempt(query, startMs, attemptCancellation)));
   }
 
   private byte[] runAttempt(

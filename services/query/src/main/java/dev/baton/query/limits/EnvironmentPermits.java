@@ -18,6 +18,16 @@ final class EnvironmentPermits {
   /** Is released once, by whichever method takes effect first. */
   record Permit(CompletableFuture<Boolean> grant, CompletableFuture<Boolean> release)
       implements AutoCloseable {
+    boolean isGranted() {
+      return grant.isDone();
+    }
+
+    /** Blocks until it is granted, or throws the value of {@code cancellation}. */
+    void awaitGrant(CompletionStage<RuntimeException> cancellation) {
+      cancellation.thenAccept(grant::completeExceptionally);
+      Futures.awaitResult(grant);
+    }
+
     void releaseAfter(long delayMs) {
       release.completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS);
     }
@@ -37,19 +47,12 @@ final class EnvironmentPermits {
     this.permitCount = permitCount;
   }
 
-  /** Blocks until a permit is free, or throws the value of {@code cancellation}. */
-  Permit acquirePermit(int environmentId, CompletionStage<RuntimeException> cancellation) {
+  /** Returns a permit that may not be granted yet. The caller must close it in either case. */
+  Permit requestPermit(int environmentId) {
     Permit permit = new Permit(new CompletableFuture<>(), new CompletableFuture<>());
     addPermit(environmentId, permit);
     permit.release().thenRun(() -> removePermit(environmentId, permit));
-    cancellation.thenAccept(permit.grant()::completeExceptionally);
-    try {
-      Futures.awaitResult(permit.grant());
-      return permit;
-    } catch (RuntimeException e) {
-      permit.close();
-      throw e;
-    }
+    return permit;
   }
 
   private synchronized void addPermit(int environmentId, Permit permit) {

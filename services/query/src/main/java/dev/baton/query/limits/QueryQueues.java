@@ -3,10 +3,12 @@ package dev.baton.query.limits;
 import dev.baton.common.Backoff;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -16,11 +18,20 @@ import java.util.function.Supplier;
 public final class QueryQueues {
   private static final int START_PERMIT_COUNT = 4;
   private static final long START_PERMIT_MS = 40;
+  private static final long SLOW_QUERY_MS = 500;
   private static final int MAX_RETRY_COUNT = 3;
   private static final Backoff RETRY_BACKOFF = new Backoff(1000, 2000);
 
   private final EnvironmentPermits starts = new EnvironmentPermits(START_PERMIT_COUNT);
   private final EnvironmentPermits retries = new EnvironmentPermits(1);
+  private final EnvironmentPermits slowQueries;
+
+  public QueryQueues(int maxSlowQueryCount) {
+    slowQueries = new EnvironmentPermits(maxSlowQueryCount);
+  }
+
+  /** Ends the first attempt of a slow query that must wait. */
+  private static final class PreemptedException extends RuntimeException {}
 
   /** Parses a query, and returns the rest of its execution. */
   @FunctionalInterface
@@ -36,10 +47,41 @@ public final class QueryQueues {
       int environmentId,
       CompletionStage<RuntimeException> cancellation,
       Preparation<T> preparation) {
-    try (EnvironmentPermits.Permit permit = starts.acquirePermit(environmentId, cancellation)) {
+    try (EnvironmentPermits.Permit permit = starts.requestPermit(environmentId)) {
+      permit.awaitGrant(cancellation);
       Supplier<T> query = preparation.prepareQuery();
       permit.releaseAfter(START_PERMIT_MS);
       return query.get();
+    }
+  }
+
+  /**
+   * Runs {@code query}, which takes its cancellation. If it turns out to be slow while its
+   * environment has the maximum of slow queries, it is cancelled, and starts again in its turn. So
+   * fast queries never wait for slow ones.
+   */
+  public <T> T runWithSlowQueryLimit(
+      int environmentId,
+      CompletionStage<RuntimeException> cancellation,
+      Function<CompletionStage<RuntimeException>, T> query) {
+    CompletableFuture<RuntimeException> firstCancellation = new CompletableFuture<>();
+    cancellation.thenAccept(firstCancellation::complete);
+    CompletableFuture<Boolean> isSlow =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, SLOW_QUERY_MS, TimeUnit.MILLISECONDS);
+    CompletableFuture<Optional<EnvironmentPermits.Permit>> request =
+        isSlow.thenApply(needsPermit ->
+            needsPermit
+                ? Optional.of(requestSlowPermit(environmentId, firstCancellation))
+                : Optional.empty());
+    try {
+      return query.apply(firstCancellation);
+    } catch (PreemptedException _) {
+      request.join().orElseThrow().awaitGrant(cancellation);
+      return query.apply(cancellation);
+    } finally {
+      isSlow.complete(false);
+      request.join().ifPresent(EnvironmentPermits.Permit::close);
     }
   }
 
@@ -56,9 +98,19 @@ public final class QueryQueues {
         throw e;
       }
     }
-    try (EnvironmentPermits.Permit _ = retries.acquirePermit(environmentId, cancellation)) {
+    try (EnvironmentPermits.Permit permit = retries.requestPermit(environmentId)) {
+      permit.awaitGrant(cancellation);
       return retryQuery(cancellation, query);
     }
+  }
+
+  private EnvironmentPermits.Permit requestSlowPermit(
+      int environmentId, CompletableFuture<RuntimeException> cancellation) {
+    EnvironmentPermits.Permit permit = slowQueries.requestPermit(environmentId);
+    if (!permit.isGranted()) {
+      cancellation.complete(new PreemptedException());
+    }
+    return permit;
   }
 
   private static <T> T retryQuery(

@@ -22,7 +22,7 @@ final class QueryQueuesTest {
   private static final CompletableFuture<RuntimeException> CANCELLED =
       CompletableFuture.completedFuture(new UnavailableException("cancelled"));
 
-  private final QueryQueues queues = new QueryQueues();
+  private final QueryQueues queues = new QueryQueues(1);
   private final QueryMemoryPool pool = new QueryMemoryPool(800 * MIB, 900 * MIB);
 
   @Test
@@ -57,6 +57,36 @@ final class QueryQueuesTest {
       assertThat(Futures.collectAll(answers).join()).containsOnly(true);
     }
     assertThat(attemptCount.get()).isBetween(queryCount + 1, 2 * queryCount);
+  }
+
+  @Test
+  void slowQueryAboveTheLimitRestartsInItsTurnAndAFastOneOvertakes() {
+    CompletableFuture<Boolean> preemption = new CompletableFuture<>();
+    CompletableFuture<String> answer = new CompletableFuture<>();
+    AtomicInteger attemptCount = new AtomicInteger();
+    Supplier<String> slowQuery =
+        () ->
+            queues.runWithSlowQueryLimit(
+                1,
+                new CompletableFuture<>(),
+                cancellation -> {
+                  attemptCount.incrementAndGet();
+                  CompletableFuture<String> attempt = answer.copy();
+                  cancellation
+                      .thenAccept(attempt::completeExceptionally)
+                      .thenRun(() -> preemption.complete(true));
+                  return Futures.awaitResult(attempt);
+                });
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<String>> answers =
+          Stream.generate(() -> CompletableFuture.supplyAsync(slowQuery, threads))
+              .limit(2)
+              .toList();
+      preemption.join();
+      answer.complete(queues.runWithSlowQueryLimit(1, new CompletableFuture<>(), _ -> "answer"));
+      assertThat(Futures.collectAll(answers).join()).containsExactly("answer", "answer");
+    }
+    assertThat(attemptCount).hasValue(3);
   }
 
   @Test
