@@ -34,7 +34,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
 
   private static final long NO_ZXID = -1;
 
-  private interface StorageCall<T> {
+  interface StorageCall<T> {
     T run() throws IOException;
   }
 
@@ -170,7 +170,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     return unsyncedZxid;
   }
 
-  private <T> T callOrHalt(StorageCall<T> call) throws IOException {
+  <T> T callOrHalt(StorageCall<T> call) throws IOException {
     try {
       return call.run();
     } catch (IOException e) {

@@ -64,13 +64,21 @@ final class GuardedQuorumPeer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     stateFile.updateSynced(synced -> synced.withAcceptedEpoch(epoch));
-    super.setAcceptedEpoch(epoch);
+    storage.callOrHalt(() -> {
+      super.setAcceptedEpoch(epoch);
+      return epoch;
+    });
   }
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
     stateFile.updateSynced(synced -> synced.withCurrentEpoch(epoch));
-    super.setCurrentEpoch(epoch);
+    // ZooKeeper would retry with a new election, in which this member helps to elect one leader
+    // after another, but can follow none.
+    storage.callOrHalt(() -> {
+      super.setCurrentEpoch(epoch);
+      return epoch;
+    });
   }
 
   boolean isServing() {
