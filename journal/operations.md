@@ -8,11 +8,13 @@ twice the 0.75 s that the shipped HAProxy configuration needs. Deriving the dela
 checks was rejected unbuilt: a node cannot know how many failed checks its load balancer requires.
 
 `RollingRestartIT` restarts 14 nodes with TLS, each on a new loopback address, on a heavily oversubscribed machine.
+`BATON_TEST_ENGINE=kafka` selects the other engine.
 
 | Run | Longest stall | Failed requests | Cause |
 | --- | --- | --- | --- |
 | 1, BookKeeper | 327 ms | 1 batch | Our configuration: HAProxy wrote a 408 to a pooled connection that had been unused for 10 s. `http-ignore-probes` stops that. |
 | 2, Kafka | 828 ms | 2 reads of a trigger | Query nodes asked only the placed job nodes, and a restarted one is ready 2 s before it is placed. They now ask all. |
+| 3 and 4, BookKeeper | 214 and 298 ms | None | |
 
 Run 2 then hung in its cleanup, in `Process.onExit()` of a process that had exited minutes earlier. That call goes by the
 process ID, and IDs had wrapped around. The harness now skips exited processes.
