@@ -4,6 +4,7 @@ import dev.baton.log.Position;
 import dev.baton.log.route.Segment;
 import dev.baton.log.write.WriterContext;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,25 +43,30 @@ final class LogGrowthProbe {
 
   /** If {@code isIsolated}, a failed read says nothing about the segment. */
   void maybeSampleEnd(boolean isIsolated) {
-    if (context.loop().monotonicMs() >= nextSampleMs) {
-      context
-          .routes()
-          .getCachedRoute(partition)
-          .ifPresent(route -> sampleEnd(route.value().currentSegment(), isIsolated));
-    }
-  }
-
-  private void sampleEnd(Segment segment, boolean isIsolated) {
-    int epoch = segment.id().epoch();
-    long knownEnd = lastEnd != null && lastEnd.epoch() == epoch ? lastEnd.offset() : 0;
     long startMs = context.loop().monotonicMs();
+    if (startMs < nextSampleMs) {
+      return;
+    }
     nextSampleMs = Long.MAX_VALUE;
+    // A stale cache would name a segment that has ended, and so never grows.
     context
         .loop()
         .onCompletion(
-            context.useReader(segment, reader -> reader.readConfirmedEnd(knownEnd)),
-            endOffset -> recordEnd(new Position(epoch, endOffset), startMs),
+            context
+                .routes()
+                .readRoute(partition)
+                .thenComposeAsync(
+                    route -> readEnd(route.orElseThrow().value().currentSegment()), context.loop()),
+            end -> recordEnd(end, startMs),
             _ -> recordFailure(startMs, isIsolated));
+  }
+
+  private CompletableFuture<Position> readEnd(Segment segment) {
+    int epoch = segment.id().epoch();
+    long knownEnd = lastEnd != null && lastEnd.epoch() == epoch ? lastEnd.offset() : 0;
+    return context
+        .useReader(segment, reader -> reader.readConfirmedEnd(knownEnd))
+        .thenApply(endOffset -> new Position(epoch, endOffset));
   }
 
   private void recordEnd(Position end, long startMs) {

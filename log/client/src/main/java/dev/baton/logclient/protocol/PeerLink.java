@@ -18,10 +18,11 @@ import org.slf4j.LoggerFactory;
  * changes if the node itself is slow or dead. Confined to the loop.
  */
 final class PeerLink {
-  /** A path whose ping takes longer is not used. */
+  /** A path whose ping takes longer is used only if the present one is much slower still. */
   static final long MAX_ROUND_TRIP_MS = 150;
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final int MIN_SPEEDUP = 3;
   private static final long CHECK_INTERVAL_MS = 100;
   private static final long LATE_CALL_MS = 200;
   private static final long SEARCH_INTERVAL_MS = 400;
@@ -121,7 +122,7 @@ final class PeerLink {
     switch (state) {
       case Working _ -> {
         state = new Pinging(nowMs);
-        pingPath(path, () -> state = new Working());
+        pingPath(path, PING_TIMEOUT_MS, () -> state = new Working());
       }
       case Pinging(long startMs)
           when nowMs - startMs >= MAX_ROUND_TRIP_MS && nowMs >= nextChangeMs ->
@@ -136,9 +137,11 @@ final class PeerLink {
     state = new Searching(startMs, nowMs + SEARCH_INTERVAL_MS);
     List<String> candidates = new ArrayList<>(List.of(DIRECT));
     candidates.addAll(relayCandidates.apply(nowMs - startMs));
+    long maxRoundTripMs = Math.max(MAX_ROUND_TRIP_MS, (nowMs - startMs) / MIN_SPEEDUP);
     for (String candidate : candidates) {
       pingPath(
           candidate,
+          maxRoundTripMs,
           () -> {
             if (state instanceof Searching) {
               usePath(candidate);
@@ -155,6 +158,7 @@ final class PeerLink {
     hasDirectPingSucceeded = false;
     pingPath(
         DIRECT,
+        MAX_ROUND_TRIP_MS,
         () -> {
           hasDirectPingSucceeded = true;
           if (nowMs - directSuccessStartMs >= RETURN_DELAY_MS) {
@@ -164,12 +168,12 @@ final class PeerLink {
   }
 
   /** The ping waits behind this process's batches, so it also finds a link that is too slow. */
-  private void pingPath(String relay, Runnable promptReplyListener) {
+  private void pingPath(String relay, long maxRoundTripMs, Runnable promptReplyListener) {
     long sentMs = loop.monotonicMs();
     loop.onCompletion(
         callOnPath(relay, WriterMethods.LOOKUP, List.of(), PING_TIMEOUT_MS),
         _ -> {
-          if (loop.monotonicMs() - sentMs <= MAX_ROUND_TRIP_MS) {
+          if (loop.monotonicMs() - sentMs <= maxRoundTripMs) {
             promptReplyListener.run();
           }
         },

@@ -128,6 +128,30 @@ class PartialFailureTest {
     });
   }
 
+  @Test
+  void slowRelayIsUsedIfNoOtherPathAnswers() {
+    Scenario.runScript(scenario -> {
+      scenario.network.cutLink("reader-0", "ingest-0");
+      scenario.network.addImpairment(
+          Impairment.ofDelay((_, target) -> target.equals("ingest-0"), FAULT_MS, 200));
+      scenario.appendBatch("reader-0");
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(3_000);
+    });
+  }
+
+  @Test
+  void isolatedNodeWithAStaleRouteCacheFencesNobody() {
+    Scenario.runScript(scenario -> {
+      scenario.network.cutLink(SimulatedMetadata.WATCH_HOST, "ingest-1");
+      scenario.moveTo("green");
+      List.of("ingest-0", "ingest-2").forEach(node -> scenario.network.cutLink(node, "ingest-1"));
+      scenario.simulation.advanceTime(FAULT_MS);
+
+      assertThat(scenario.getEpoch()).isEqualTo(2);
+    });
+  }
+
   private static void runWithDelay(
       Scenario scenario, BiPredicate<String, String> links, long delayMs) {
     scenario.workload.startProducers(List.of("ingest-2"), 400);
