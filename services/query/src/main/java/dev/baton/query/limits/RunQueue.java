@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +64,10 @@ final class RunQueue<T> {
   private final int threadCount;
   private final int spareThreadCount;
   private final Map<Integer, Share> shares = new LinkedHashMap<>();
-  private final Map<Quantum<T>, Long> startTimesNs = new HashMap<>();
+
+  /** A task's next quantum equals its last, and can start before that one is finished. */
+  private final IdentityHashMap<Quantum<T>, Long> startTimesNs = new IdentityHashMap<>();
+
   private long currentVirtualTimeNs;
 
   RunQueue(int threadCount, int spareThreadCount) {

@@ -30,6 +30,21 @@ final class QuerySchedulerTest {
   }
 
   @Test
+  void nextQuantumOfATaskMayStartBeforeItsLastIsFinished() {
+    RunQueue<String> queue = new RunQueue<>(2, 0);
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 0, "task"));
+    RunQueue.Quantum<String> first = queue.startQuantum(0);
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 0, "task"));
+    RunQueue.Quantum<String> second = queue.startQuantum(0);
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 1, "other"));
+    assertThat(queue.startQuantum(0)).isNull();
+
+    queue.finishQuantum(first, 0);
+    queue.finishQuantum(second, 0);
+    assertThat(queue.startQuantum(0).work()).isEqualTo("other");
+  }
+
+  @Test
   void newQueriesCannotStarveTheOldest() {
     RunQueue<String> queue = new RunQueue<>(2, 0);
     queue.addQuantum(new RunQueue.Quantum<>(1, 3, 0, "oldest"));
