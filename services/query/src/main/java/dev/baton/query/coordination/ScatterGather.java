@@ -9,6 +9,7 @@ import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.spec.Coverage;
@@ -276,7 +277,14 @@ final class ScatterGather {
 
     private void handleFailure(Throwable failure) {
       isOutstanding = false;
-      if (failure instanceof InvalidInputException || failure instanceof ConflictException) {
+      // The query then queues. A failover would spread the shortage to the other replica.
+      boolean lacksMemory =
+          backup == null
+              && attempt.excludedNodes().isEmpty()
+              && QueryMemoryPool.isShareRefusal(failure);
+      if (lacksMemory
+          || failure instanceof InvalidInputException
+          || failure instanceof ConflictException) {
         answer.completeExceptionally(failure);
       } else {
         directory.probeNode(node);

@@ -50,7 +50,7 @@ public final class QueryMemoryPool {
   }
 
   /** Recognizes the refusal of any node's pool, of which an RPC transfers only the message. */
-  static boolean isShareRefusal(UnavailableException failure) {
+  public static boolean isShareRefusal(Throwable failure) {
     return String.valueOf(failure.getMessage()).contains(SHARE_REFUSAL);
   }
 
