@@ -95,10 +95,10 @@ final class AppendEndpoint {
 
   private @Nullable String findRefusal(PartitionAgent.Writing writing, AppendRequest request) {
     if (getLogTimeMs(writing) - request.logTimeMs() > MAX_REQUEST_AGE_MS) {
-      return "the request may be from before a pause";
+      return "the request is older than " + MAX_REQUEST_AGE_MS + " ms";
     }
     if (!writing.senders().isInOrder(request.order())) {
-      return "an earlier batch was refused";
+      return "the batch before " + request.order() + " was refused";
     }
     if (writing.state().window().containsId(request.batch().id())) {
       return null;

@@ -50,6 +50,17 @@ public final class StateEncoding {
     decodeState(ByteBuffer.wrap(state), reader);
   }
 
+  /** Calls {@code entryReader} until it has consumed {@code state}. */
+  public static void decodeEntries(byte[] state, StateReader entryReader) {
+    decodeState(
+        state,
+        input -> {
+          while (!input.isAtEnd()) {
+            entryReader.readState(input);
+          }
+        });
+  }
+
   public static void decodeState(ByteBuffer state, StateReader reader) {
     try {
       reader.readState(CodedInputStream.newInstance(state));

@@ -3,6 +3,7 @@ package dev.baton.logclient.protocol;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.node.NodeCalls;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
@@ -15,14 +16,12 @@ import java.util.concurrent.Semaphore;
 final class NodeCaller {
   private static final int MAX_RELAYED_BYTES = 32 << 20;
 
-  private final RpcClient rpc;
-  private final TableCache<NodeInfo> nodes;
+  private final NodeCalls calls;
   private final Semaphore relayedBytes = new Semaphore(MAX_RELAYED_BYTES);
   private volatile Map<String, String> relaysByTarget = Map.of();
 
   NodeCaller(RpcClient rpc, TableCache<NodeInfo> nodes) {
-    this.rpc = rpc;
-    this.nodes = nodes;
+    calls = new NodeCalls(rpc, nodes);
   }
 
   /** Sets the relays that this process uses for its own calls. */
@@ -35,17 +34,12 @@ final class NodeCaller {
   }
 
   boolean isRegistered(String nodeName) {
-    return nodes.getEntry(nodeName).isPresent();
+    return calls.nodes().getEntry(nodeName).isPresent();
   }
 
   <Q, R> CompletableFuture<R> callDirectly(
       String target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
-    return nodes
-        .getValue(target)
-        .map(node -> rpc.call(node.rpcEndpoint(), method, request, timeoutMs))
-        .orElseGet(() ->
-            CompletableFuture.failedFuture(
-                new UnavailableException("node \"" + target + "\" is not registered")));
+    return calls.callNode(target, method, request, timeoutMs);
   }
 
   <Q, R> CompletableFuture<R> callThroughRelay(

@@ -7,7 +7,6 @@ import dev.baton.log.LogMismatchException;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
-import dev.baton.log.RunningChecksum;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordState;
@@ -122,14 +121,13 @@ final class VerifiedPrefix {
 
   private void applyBatches(long offset, List<Batch> added, RecordState stamp) {
     Position position = new Position(epoch(), offset);
-    long sequence = checkpoint.sequence();
-    long checksum = checkpoint.checksum();
+    Checkpoint computed =
+        new Checkpoint(
+            new Position(epoch(), offset + 1), checkpoint.sequence(), checkpoint.checksum());
     for (Batch batch : added) {
-      batches.add(new LoggedBatch(position, sequence, stamp.wallClockMs(), batch));
-      sequence += batch.eventCount();
-      checksum = RunningChecksum.extendChecksum(checksum, batch);
+      batches.add(new LoggedBatch(position, computed.sequence(), stamp.wallClockMs(), batch));
+      computed = computed.withBatch(position, batch);
     }
-    Checkpoint computed = new Checkpoint(new Position(epoch(), offset + 1), sequence, checksum);
     verifyCheckpoint(computed, stamp.toCheckpoint(computed.position()));
     moveTo(computed);
   }

@@ -203,7 +203,9 @@ public final class PartitionWriter {
     if (phase == Phase.STOPPED || acks.byteCount() >= context.limits().maxUnconfirmedBytes()) {
       return CompletableFuture.failedFuture(
           createUnavailableException(
-              phase == Phase.STOPPED ? "it has stopped" : "its queue is full"));
+              phase == Phase.STOPPED
+                  ? "it has stopped"
+                  : "its queue is full at " + acks.byteCount() + " bytes"));
     }
     CompletableFuture<Position> ack = acks.addBatch(batch);
     assembler.addBatch(batch);

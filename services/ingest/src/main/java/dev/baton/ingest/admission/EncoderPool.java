@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that turn requests into batches, so that network threads never do. Most requests run
- * in the small lane, which has a thread per core and little memory for each. One that does not fit
- * there starts again in the large lane, whose thread count the heap size bounds.
+ * in the small-request pool, which has a thread per core and little memory for each. One that does
+ * not fit there starts again in the large-request pool, whose thread count the heap size bounds.
  */
 public final class EncoderPool implements Service {
   private static final int SMALL_BODY_BYTES = 2 << 20;
@@ -38,8 +38,8 @@ public final class EncoderPool implements Service {
   /**
    * The batch of one request.
    *
-   * @param largeRequestEncodingMs how long it ran in the large lane, without time in a queue; 0 if
-   *     it is small
+   * @param largeRequestEncodingMs how long it ran in the large-request pool, without time in a
+   *     queue; 0 if it is small
    */
   public record Result(EncodedRequest request, long largeRequestEncodingMs) {}
 
@@ -70,13 +70,13 @@ public final class EncoderPool implements Service {
                 largePoolBytes / BatchEncoder.MEMORY_PER_BODY_BYTE / maxBodyBytes, 1, coreCount),
             _ -> 1,
             1);
-    startLane(
+    startWorkers(
         "small",
         smallRequestQueue,
         SMALL_BODY_BYTES,
         smallPoolBytes,
         (task, _) -> largeRequestQueue.addTask(task.request().environmentId(), task));
-    startLane(
+    startWorkers(
         "large",
         largeRequestQueue,
         maxBodyBytes,
@@ -112,28 +112,30 @@ public final class EncoderPool implements Service {
     threads.forEach(Thread::interrupt);
   }
 
-  private void startLane(
+  private void startWorkers(
       String name,
-      FairQueue<Task> lane,
+      FairQueue<Task> queue,
       int maxBodyBytes,
       long poolBytes,
       BiConsumer<Task, SizeLimitException> onTooLarge) {
-    for (int i = 0; i < lane.workerCount(); i++) {
-      BatchEncoder encoder = new BatchEncoder(maxBodyBytes, poolBytes / lane.workerCount());
+    for (int i = 0; i < queue.workerCount(); i++) {
+      BatchEncoder encoder = new BatchEncoder(maxBodyBytes, poolBytes / queue.workerCount());
       threads.add(
           Thread.ofPlatform()
               .name("encoder-" + name + "-" + i)
               .daemon()
               .uncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure))
-              .start(() -> runWorker(lane, encoder, onTooLarge)));
+              .start(() -> runWorker(queue, encoder, onTooLarge)));
     }
   }
 
   private void runWorker(
-      FairQueue<Task> lane, BatchEncoder encoder, BiConsumer<Task, SizeLimitException> onTooLarge) {
+      FairQueue<Task> queue,
+      BatchEncoder encoder,
+      BiConsumer<Task, SizeLimitException> onTooLarge) {
     try (encoder) {
       while (true) {
-        runNextTask(lane, encoder, onTooLarge);
+        runNextTask(queue, encoder, onTooLarge);
       }
     } catch (InterruptedException _) {
       // The pool is closed.
@@ -141,9 +143,9 @@ public final class EncoderPool implements Service {
   }
 
   private void runNextTask(
-      FairQueue<Task> lane, BatchEncoder encoder, BiConsumer<Task, SizeLimitException> onTooLarge)
+      FairQueue<Task> queue, BatchEncoder encoder, BiConsumer<Task, SizeLimitException> onTooLarge)
       throws InterruptedException {
-    Task task = lane.takeTask();
+    Task task = queue.takeTask();
     long startNs = System.nanoTime();
     try {
       long delayMs = measureDelayMs(task);
@@ -152,13 +154,13 @@ public final class EncoderPool implements Service {
       }
       EncodedRequest encoded = encoder.encodeBatch(task.request());
       long encodingMs = (System.nanoTime() - startNs) / 1_000_000;
-      task.result().complete(new Result(encoded, lane.equals(largeRequestQueue) ? encodingMs : 0));
+      task.result().complete(new Result(encoded, queue.equals(largeRequestQueue) ? encodingMs : 0));
     } catch (SizeLimitException e) {
       onTooLarge.accept(task, e);
     } catch (RuntimeException e) {
       task.result().completeExceptionally(e);
     }
-    lane.finishTask(task.request().environmentId(), task, System.nanoTime() - startNs);
+    queue.finishTask(task.request().environmentId(), task, System.nanoTime() - startNs);
   }
 
   private static long measureDelayMs(@Nullable Task task) {

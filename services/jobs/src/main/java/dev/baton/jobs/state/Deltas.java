@@ -1,6 +1,7 @@
 package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Tally;
+import dev.baton.scan.aggregate.StateEncoding;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -13,7 +14,7 @@ public final class Deltas {
   private Deltas() {}
 
   public static byte[] encodeDeltas(List<Delta> deltas) {
-    return Varints.writeBytes(output -> {
+    return StateEncoding.encodeState(output -> {
       for (Delta delta : deltas) {
         output.writeInt64NoTag(delta.measurementNumber());
         output.writeInt64NoTag(delta.second());
@@ -28,7 +29,7 @@ public final class Deltas {
    */
   static void decodeDeltas(
       byte[] bytes, Map<Long, RuleState> rulesByNumber, BiConsumer<RuleState, Delta> action) {
-    Varints.readEntries(
+    StateEncoding.decodeEntries(
         bytes,
         input -> {
           long measurementNumber = input.readInt64();

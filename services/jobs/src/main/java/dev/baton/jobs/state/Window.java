@@ -3,6 +3,7 @@ package dev.baton.jobs.state;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Tally;
+import dev.baton.scan.aggregate.StateEncoding;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,7 +36,7 @@ final class Window {
     this.rangeSeconds = rangeSeconds;
     bucketSeconds = computeBucketSeconds(measurement, rangeSeconds, frequencySeconds);
     buckets = new Buckets(measurement);
-    Varints.readEntries(
+    StateEncoding.decodeEntries(
         encoded,
         input -> buckets.addTally(getBucketStart(input.readInt64()), Tally.readFrom(input)));
   }
@@ -120,7 +121,7 @@ final class Window {
 
   /** Encodes each bucket under the one of its seconds that is nearest to {@code targetSecond}. */
   synchronized byte[] toBytes(long targetSecond) {
-    return Varints.writeBytes(output ->
+    return StateEncoding.encodeState(output ->
         buckets.writeTo(
             output, start -> Math.clamp(targetSecond, start, start + bucketSeconds - 1)));
   }

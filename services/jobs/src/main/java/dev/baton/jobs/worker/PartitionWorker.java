@@ -10,9 +10,7 @@ import dev.baton.log.EpochBoundary;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
-import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
-import dev.baton.log.RunningChecksum;
 import dev.baton.metadata.registry.PartitionProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -232,7 +230,7 @@ public final class PartitionWorker implements Service {
     if (added.size() < result.batches().size()) {
       // The rest is read again, because retaining it for every
       // partition would take too much memory.
-      added.forEach(this::advanceCheckpoint);
+      added.forEach(logged -> checkpoint = checkpoint.withBatch(logged.position(), logged.batch()));
       result.boundaries().stream()
           .filter(boundary -> boundary.epoch() < checkpoint.position().epoch())
           .forEach(boundaries::add);
@@ -259,14 +257,6 @@ public final class PartitionWorker implements Service {
       counter.addBatch(batches.get(index), base.horizon().ruleSetVersion());
     }
     return batches;
-  }
-
-  private void advanceCheckpoint(LoggedBatch logged) {
-    checkpoint =
-        new Checkpoint(
-            new Position(logged.position().epoch(), logged.position().offset() + 1),
-            logged.firstSequence() + logged.batch().eventCount(),
-            RunningChecksum.extendChecksum(checkpoint.checksum(), logged.batch()));
   }
 
   private void closeCursor() {

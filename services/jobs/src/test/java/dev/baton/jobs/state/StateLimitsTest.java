@@ -16,6 +16,7 @@ import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.aggregate.StateEncoding;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ class StateLimitsTest {
               sampleRate);
       sum.addTally(tally.toTally());
       for (PartialAggregate checked : List.of(tally, sum)) {
-        assertThat(Varints.writeBytes(checked.toTally()::writeTo).length)
+        assertThat(StateEncoding.encodeState(checked.toTally()::writeTo).length)
             .isLessThan(MEDIAN.estimateSketchBytes());
         assertThat(computeMedian(checked)).isBetween(792.0, 808.0);
       }
@@ -63,7 +64,7 @@ class StateLimitsTest {
     PartialAggregate tally =
         measureValues(
             random.doubles(100_000, -40, 60).map(exponent -> Math.pow(2, exponent)), 1_000_000_000);
-    assertThat(Varints.writeBytes(tally.toTally()::writeTo).length)
+    assertThat(StateEncoding.encodeState(tally.toTally()::writeTo).length)
         .isLessThan(MEDIAN.estimateSketchBytes());
   }
 

@@ -64,6 +64,6 @@ public final class Coordinator {
       long queryId, Query query, long startMs, MemoryMeter memory) {
     return new ScatterGather(
             queryId, query, startMs, memory, loop, directory, slowHedgePermits, hedgeCounter)
-        .start();
+        .startQuery();
   }
 }

@@ -3,19 +3,18 @@ package dev.baton.query.coordination;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
-import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeCalls;
 import dev.baton.query.protocol.ReplyHead;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.scan.MemoryMeter;
 import dev.baton.transport.PeerFailureDetector;
-import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +36,7 @@ final class ReplicaDirectory {
   private final Coordinator.LocalNode localNode;
   private final TableCache<Placement> placements;
   private final TableCache<NodeInfo> nodes;
+  private final NodeCalls calls;
   private final TableCache<Demotion> demotions;
   private final PeerFailureDetector peers;
   private final Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
@@ -53,6 +53,7 @@ final class ReplicaDirectory {
     this.peers = new PeerFailureDetector(loop::monotonicMs, SLOW_PROBE_MS, UNRESPONSIVE_TIMEOUT_MS);
     this.placements = cluster.awaitTable(Tables.PLACEMENTS);
     this.nodes = cluster.awaitTable(Tables.NODES);
+    this.calls = new NodeCalls(cluster.rpc(), nodes);
     this.demotions = cluster.awaitTable(Tables.DEMOTIONS);
   }
 
@@ -72,13 +73,14 @@ final class ReplicaDirectory {
       String node, ShardRequest request, MemoryMeter memory) {
     boolean isLocal = node.equals(localNode.name());
     if (!isLocal && features.isEnabled(Feature.EXTENDED_QUERIES)) {
-      return callNode(node, ReplyHead.EXECUTE, request, Coordinator.TIMEOUT_MS)
+      return calls
+          .callNode(node, ReplyHead.EXECUTE, request, Coordinator.TIMEOUT_MS)
           .thenCompose(head -> readReply(node, head, memory));
     }
     CompletableFuture<ShardReply> call =
         isLocal
             ? localNode.executor().apply(request)
-            : callNode(node, ShardRequest.EXECUTE, request, Coordinator.TIMEOUT_MS);
+            : calls.callNode(node, ShardRequest.EXECUTE, request, Coordinator.TIMEOUT_MS);
     return call.thenApply(reply -> {
       memory.addBytes(reply.countPartialBytes());
       return reply;
@@ -103,7 +105,8 @@ final class ReplicaDirectory {
     if (offset == reply.length) {
       return CompletableFuture.completedFuture(reply);
     }
-    return callNode(
+    return calls
+        .callNode(
             node,
             ReplyHead.READ_CHUNK,
             new ReplyHead.ChunkRequest(replyId, offset),
@@ -148,7 +151,7 @@ final class ReplicaDirectory {
     peers.recordRequest(node);
     loop.schedule(SLOW_PROBE_MS, () -> isPrompt.complete(false));
     loop.onCompletion(
-        callNode(node, ShardRequest.PROBE, true, UNRESPONSIVE_TIMEOUT_MS),
+        calls.callNode(node, ShardRequest.PROBE, true, UNRESPONSIVE_TIMEOUT_MS),
         _ -> {
           peers.recordReply(node, loop.monotonicMs() - sentMs);
           isPrompt.complete(true);
@@ -157,14 +160,7 @@ final class ReplicaDirectory {
     return isPrompt;
   }
 
-  /** May be called on any thread. */
-  <Q, R> CompletableFuture<R> callNode(
-      String node, RpcMethod<Q, R> method, Q request, long timeoutMs) {
-    return nodes
-        .getValue(node)
-        .map(info -> cluster.rpc().call(info.rpcEndpoint(), method, request, timeoutMs))
-        .orElseGet(() ->
-            CompletableFuture.failedFuture(
-                new UnavailableException("node " + node + " is not registered")));
+  NodeCalls calls() {
+    return calls;
   }
 }

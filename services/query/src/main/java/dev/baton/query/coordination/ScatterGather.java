@@ -83,7 +83,7 @@ final class ScatterGather {
   }
 
   /** May be called on any thread. */
-  CompletableFuture<List<ShardReply>> start() {
+  CompletableFuture<List<ShardReply>> startQuery() {
     loop.execute(this::sendCalls);
     return answer;
   }
@@ -132,7 +132,7 @@ final class ScatterGather {
     }
     List<CompletableFuture<List<ShardReply>>> parts = new ArrayList<>();
     partitionsByNode.forEach(
-        (node, assigned) -> parts.add(new HedgedCall(node, assigned, attempt).start()));
+        (node, assigned) -> parts.add(new HedgedCall(node, assigned, attempt).startCall()));
     if (!refusedPartitions.isEmpty()) {
       parts.add(startNextRound(refusedPartitions, attempt));
     }
@@ -228,7 +228,7 @@ final class ScatterGather {
       this.attempt = attempt;
     }
 
-    CompletableFuture<List<ShardReply>> start() {
+    CompletableFuture<List<ShardReply>> startCall() {
       List<Coverage> minimums =
           query.consistency().minimums().stream()
               .filter(minimum -> partitions.contains(minimum.partition()))
@@ -254,8 +254,9 @@ final class ScatterGather {
     /** After a failure too, the node may still scan or hold a reply. */
     void cancelCall() {
       if (!hasReplied) {
-        directory.callNode(
-            node, ShardRequest.CANCEL, queryId, ReplicaDirectory.UNRESPONSIVE_TIMEOUT_MS);
+        directory
+            .calls()
+            .callNode(node, ShardRequest.CANCEL, queryId, ReplicaDirectory.UNRESPONSIVE_TIMEOUT_MS);
       }
     }
 
@@ -310,7 +311,7 @@ final class ScatterGather {
       if (isResponsive) {
 
         if (nowMs - sentMs >= SLOW_CALL_MS && backup == null && slowHedgePermits.tryAcquire()) {
-          startBackup("it is slow");
+          startBackup("it has not answered within " + SLOW_CALL_MS + " ms");
           answer.whenComplete((_, _) -> slowHedgePermits.release());
         }
       } else if (nowMs - sentMs < ReplicaDirectory.UNRESPONSIVE_TIMEOUT_MS

@@ -9,6 +9,7 @@ import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.NodeCalls;
 import dev.baton.node.StorageMethods;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
@@ -16,7 +17,6 @@ import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.ShardSource;
 import dev.baton.transport.rpc.Codec;
-import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.transport.rpc.RpcRouter;
 import java.util.Comparator;
@@ -54,13 +54,13 @@ public final class Peers {
     @Override
     public Manifest readManifest() {
       return Futures.awaitResult(
-          callNode(nodeName, READ_MANIFEST, manifest.partition(), RANGE_TIMEOUT_MS));
+          calls.callNode(nodeName, READ_MANIFEST, manifest.partition(), RANGE_TIMEOUT_MS));
     }
 
     @Override
     public byte[] readRange(FileInfo file, long offset, int length) {
       return Futures.awaitResult(
-          callNode(
+          calls.callNode(
               nodeName,
               READ_RANGE,
               new RangeRequest(manifest.partition(), file, offset, length),
@@ -88,7 +88,7 @@ public final class Peers {
   private static final long RANGE_TIMEOUT_MS = 15_000;
 
   private final String selfName;
-  private final RpcClient rpc;
+  private final NodeCalls calls;
   private final TableCache<NodeInfo> nodes;
   private final TableCache<Placement> placements;
 
@@ -98,8 +98,8 @@ public final class Peers {
    */
   public Peers(ClusterAccess cluster, String selfName) {
     this.selfName = selfName;
-    rpc = cluster.rpc();
     nodes = cluster.awaitTable(Tables.NODES);
+    calls = new NodeCalls(cluster.rpc(), nodes);
     placements = cluster.awaitTable(Tables.PLACEMENTS);
   }
 
@@ -175,7 +175,8 @@ public final class Peers {
     return Futures.collectAll(
             nodeNames.stream()
                 .map(name ->
-                    callNode(name, READ_MANIFEST, partition, MANIFEST_TIMEOUT_MS)
+                    calls
+                        .callNode(name, READ_MANIFEST, partition, MANIFEST_TIMEOUT_MS)
                         .handle((manifest, failure) ->
                             failure == null ? List.of(new Copy(name, manifest)) : List.<Copy>of()))
                 .toList())
@@ -188,7 +189,8 @@ public final class Peers {
     return Futures.collectAll(
             listQueryNodes(0).stream()
                 .map(name ->
-                    callNode(name, StorageMethods.MEASURE_BYTES, selfName, MANIFEST_TIMEOUT_MS)
+                    calls
+                        .callNode(name, StorageMethods.MEASURE_BYTES, selfName, MANIFEST_TIMEOUT_MS)
                         .thenAccept(reply -> partitions.putAll(reply.partitions())))
                 .toList())
         .handle((_, _) -> new StorageMethods.StoredBytes(partitions));
@@ -200,15 +202,5 @@ public final class Peers {
         .map(Copy::manifest)
         .filter(Manifest::isComplete)
         .max(Comparator.comparing(manifest -> manifest.checkpoint().position()));
-  }
-
-  private <Q, R> CompletableFuture<R> callNode(
-      String nodeName, RpcMethod<Q, R> method, Q request, long timeoutMs) {
-    return nodes
-        .getValue(nodeName)
-        .map(node -> rpc.call(node.rpcEndpoint(), method, request, timeoutMs))
-        .orElseGet(() ->
-            CompletableFuture.failedFuture(
-                new UnavailableException("node " + nodeName + " is not registered")));
   }
 }
