@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  */
 public final class QueryQueues {
   private static final int START_PERMIT_COUNT = 4;
-  private static final long START_PERMIT_MS = 40;
+  private static final long START_PERMIT_MS = 80;
   private static final long SLOW_QUERY_MS = 150;
   private static final int MAX_RETRY_COUNT = 3;
   private static final Backoff RETRY_BACKOFF = new Backoff(1000, 2000);
