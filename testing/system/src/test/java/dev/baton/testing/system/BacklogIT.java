@@ -23,6 +23,8 @@ class BacklogIT {
   private static final long CAPACITY_EVENTS_PER_SECOND =
       ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS ? 60_000 : 3_000;
   private static final long LOAD_EVENTS_PER_SECOND = CAPACITY_EVENTS_PER_SECOND * 7 / 10;
+  private static final long SATURATING_EVENTS_PER_SECOND = 5 * CAPACITY_EVENTS_PER_SECOND;
+  private static final Duration MAX_STALENESS = Duration.ofSeconds(60);
   private static final Duration WARM_UP_TIME = Duration.ofSeconds(25);
   private static final Duration STALL_TIME = Duration.ofSeconds(30);
   private static final Duration MAX_RECOVERY_TIME = Duration.ofMinutes(2);
@@ -51,6 +53,19 @@ class BacklogIT {
     cluster.startCluster(new LocalOptions().setLogRetentionSeconds(0));
 
     assertRecovery();
+
+    // That backlog may end before any answer can be overdue, so the saturation is prolonged.
+    cluster.admin().startSlowSwitch("blue");
+    try (CheckedLoad overload = cluster.startLoad(Workload.DEMO, SATURATING_EVENTS_PER_SECOND)) {
+      Deadline.after(MAX_STALENESS).sleepUntilExpired();
+      long startNs = System.nanoTime();
+      overload.waitForAnswers();
+      Duration staleness = Duration.ofNanos(System.nanoTime() - startNs);
+      cluster.logStep(
+          "under saturation, answers lagged by " + staleness + ": " + overload.getCounts());
+      cluster.assertTimeBound(
+          "the staleness", () -> assertThat(staleness).isLessThan(MAX_STALENESS));
+    }
   }
 
   /** Returns how long the backlog took to be acked. */
