@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.Endpoint;
 import dev.baton.common.InvalidInputException;
+import dev.baton.query.protocol.ShardOperation;
+import dev.baton.query.protocol.ShardRequest;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,6 +32,24 @@ final class QueryIsolationTest {
     // No replica ever reaches this position.
     assertThatThrownBy(() -> cluster.runQuery("api", "{'min_positions': ['1:9:0']}"))
         .hasMessage("the client has disconnected");
+  }
+
+  @Test
+  void cancellationThatOvertakesItsRequestStopsTheScan() {
+    Endpoint node = new Endpoint("query-1", 1);
+    ShardRequest request =
+        new ShardRequest(
+            7,
+            ENVIRONMENT,
+            List.of(1),
+            List.of(),
+            Long.MAX_VALUE,
+            30_000,
+            new ShardOperation.Export(0, 1));
+    cluster.call(node, ShardRequest.CANCEL, request.queryId(), 30_000).join();
+
+    assertThatThrownBy(() -> cluster.call(node, ShardRequest.EXECUTE, request, 30_000).join())
+        .hasMessageContaining("the query was cancelled");
   }
 
   @Test

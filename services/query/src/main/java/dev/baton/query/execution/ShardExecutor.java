@@ -16,8 +16,10 @@ import dev.baton.query.spec.Coverage;
 import dev.baton.replica.Shards;
 import dev.baton.scan.MemoryMeter;
 import dev.baton.transport.rpc.RpcRouter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardExecutor.class);
   private static final int MAX_ENVIRONMENT_SCAN_COUNT = 2048;
+  private static final int MAX_CANCELLED_ID_COUNT = 4096;
 
   /** After this, the coordinator tries the other replica. */
   private static final long POSITION_WAIT_MS = 500;
@@ -38,6 +41,9 @@ public final class ShardExecutor {
   private final QueryAdmission admission = new QueryAdmission(MAX_ENVIRONMENT_SCAN_COUNT);
   private final PendingReplies replies = new PendingReplies();
   private final Map<QueryScheduler.TaskGroup, Long> queryIdsByScan = new ConcurrentHashMap<>();
+
+  /** A cancellation can overtake its request, because only calls of one method are ordered. */
+  private final SequencedSet<Long> cancelledQueryIds = new LinkedHashSet<>();
 
   public ShardExecutor(Shards shards, QueryScheduler scheduler, QueryMemoryPool memory) {
     this.shards = shards;
@@ -85,6 +91,9 @@ public final class ShardExecutor {
     QueryScheduler.TaskGroup tasks =
         scheduler.createGroup(request.environmentId(), request.timeoutMs());
     queryIdsByScan.put(tasks, request.queryId());
+    if (isCancelled(request.queryId())) {
+      cancelTasks(tasks);
+    }
     return awaitMinimums(request.minimums())
         .thenCompose(
             _ -> new ShardScan(request, shards, tasks, reservation).start(scheduler.threadCount()))
@@ -109,13 +118,29 @@ public final class ShardExecutor {
   }
 
   private CompletableFuture<Boolean> cancelQuery(long queryId) {
+    recordCancellation(queryId);
     queryIdsByScan.forEach((tasks, id) -> {
       if (id == queryId) {
-        tasks.cancelTasks(new UnavailableException("the query was cancelled"));
+        cancelTasks(tasks);
       }
     });
     replies.releaseReplies(queryId);
     return CompletableFuture.completedFuture(true);
+  }
+
+  private synchronized void recordCancellation(long queryId) {
+    cancelledQueryIds.add(queryId);
+    if (cancelledQueryIds.size() > MAX_CANCELLED_ID_COUNT) {
+      cancelledQueryIds.removeFirst();
+    }
+  }
+
+  private synchronized boolean isCancelled(long queryId) {
+    return cancelledQueryIds.contains(queryId);
+  }
+
+  private static void cancelTasks(QueryScheduler.TaskGroup tasks) {
+    tasks.cancelTasks(new UnavailableException("the query was cancelled"));
   }
 
   private static void logUnexpectedFailure(Throwable failure) {
