@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
- * Classifies peers by how they answer this process's requests. A peer's silence starts with the
+ * Classifies peers by how they answer this process's requests. A peer's reply delay starts with the
  * first request after its latest reply, so one that is not asked is not suspected. Not thread-safe.
  */
 public final class PeerFailureDetector {
@@ -19,9 +19,9 @@ public final class PeerFailureDetector {
     /** It has never replied. */
     UNKNOWN,
     ALIVE,
-    /** Its usual round trip, or its present silence, has reached {@code slowRoundTripMs}. */
+    /** Its usual round trip, or its present reply delay, has reached {@code slowRoundTripMs}. */
     SLOW,
-    /** Its silence has reached {@code silenceTimeoutMs}. */
+    /** Its reply delay has reached {@code replyTimeoutMs}. */
     SUSPECTED;
 
     public boolean isResponsive() {
@@ -34,30 +34,30 @@ public final class PeerFailureDetector {
     long replyCount;
     long medianRoundTripMs;
     long latestRoundTripMs;
-    OptionalLong silenceStartMs = OptionalLong.empty();
+    OptionalLong firstUnansweredMs = OptionalLong.empty();
   }
 
   private final LongSupplier clockMs;
   private final long slowRoundTripMs;
-  private final long silenceTimeoutMs;
+  private final long replyTimeoutMs;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  public PeerFailureDetector(LongSupplier clockMs, long slowRoundTripMs, long silenceTimeoutMs) {
+  public PeerFailureDetector(LongSupplier clockMs, long slowRoundTripMs, long replyTimeoutMs) {
     this.clockMs = clockMs;
     this.slowRoundTripMs = slowRoundTripMs;
-    this.silenceTimeoutMs = silenceTimeoutMs;
+    this.replyTimeoutMs = replyTimeoutMs;
   }
 
   public void recordRequest(String name) {
     Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
-    if (peer.silenceStartMs.isEmpty()) {
-      peer.silenceStartMs = OptionalLong.of(clockMs.getAsLong());
+    if (peer.firstUnansweredMs.isEmpty()) {
+      peer.firstUnansweredMs = OptionalLong.of(clockMs.getAsLong());
     }
   }
 
   public void recordReply(String name, long roundTripMs) {
     Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
-    peer.silenceStartMs = OptionalLong.empty();
+    peer.firstUnansweredMs = OptionalLong.empty();
     peer.roundTripsMs[(int) (peer.replyCount++ % SAMPLE_COUNT)] = roundTripMs;
     peer.latestRoundTripMs = roundTripMs;
     long[] sorted = peer.roundTripsMs.clone();
@@ -70,7 +70,7 @@ public final class PeerFailureDetector {
     peers.keySet().retainAll(names);
   }
 
-  /** Makes a peer unknown until its next reply. Its silence continues. */
+  /** Makes a peer unknown until its next reply. Its reply delay continues. */
   public void forgetReplies(String name) {
     peers.computeIfAbsent(name, _ -> new Peer()).replyCount = 0;
   }
@@ -80,7 +80,7 @@ public final class PeerFailureDetector {
     if (peer == null || peer.replyCount == 0) {
       return State.UNKNOWN;
     }
-    if (measureSilenceMs(name) >= silenceTimeoutMs) {
+    if (measureReplyDelayMs(name) >= replyTimeoutMs) {
       return State.SUSPECTED;
     }
     return measureDelayMs(name) >= slowRoundTripMs ? State.SLOW : State.ALIVE;
@@ -90,14 +90,14 @@ public final class PeerFailureDetector {
   public boolean isLate(String name) {
     Peer peer = peers.get(name);
     return peer != null
-        && Math.max(peer.latestRoundTripMs, measureSilenceMs(name)) >= slowRoundTripMs;
+        && Math.max(peer.latestRoundTripMs, measureReplyDelayMs(name)) >= slowRoundTripMs;
   }
 
-  public long measureSilenceMs(String name) {
+  public long measureReplyDelayMs(String name) {
     Peer peer = peers.get(name);
-    return peer == null || peer.silenceStartMs.isEmpty()
+    return peer == null || peer.firstUnansweredMs.isEmpty()
         ? 0
-        : clockMs.getAsLong() - peer.silenceStartMs.getAsLong();
+        : clockMs.getAsLong() - peer.firstUnansweredMs.getAsLong();
   }
 
   /** Returns the median of the latest five round trips, of which missing ones count as 0. */
@@ -106,8 +106,8 @@ public final class PeerFailureDetector {
     return peer == null ? 0 : peer.medianRoundTripMs;
   }
 
-  /** Returns the usual round trip or the present silence, whichever is longer. */
+  /** Returns the usual round trip or the present reply delay, whichever is longer. */
   public long measureDelayMs(String name) {
-    return Math.max(getRoundTripMs(name), measureSilenceMs(name));
+    return Math.max(getRoundTripMs(name), measureReplyDelayMs(name));
   }
 }

@@ -121,11 +121,11 @@ public final class FakeCluster {
             0));
   }
 
-  public void setSilence(String name, long silenceMs) {
+  public void setSilence(String name, long replyDelayMs) {
     nodes.compute(
         name,
         (_, node) ->
-            new NodeObservation(node.info(), node.status(), silenceMs, node.uptimeMs(), 0, 0));
+            new NodeObservation(node.info(), node.status(), replyDelayMs, node.uptimeMs(), 0, 0));
   }
 
   public void setStatus(String name, NodeStatus.Phase phase, List<PartitionStatus> partitions) {
@@ -135,7 +135,7 @@ public final class FakeCluster {
             new NodeObservation(
                 node.info(),
                 new NodeStatus(phase, List.of(), partitions),
-                node.silenceMs(),
+                node.replyDelayMs(),
                 node.uptimeMs(),
                 0,
                 0));

@@ -4,21 +4,26 @@ package dev.baton.writer;
  * The durations that add up to a partition's stall when its writer fails.
  *
  * @param tickMs the interval between decisions
- * @param silenceMs how long a heartbeat may stay unanswered
+ * @param replyTimeoutMs how long a heartbeat may stay unanswered
  * @param stallMs how long a writer's append may stay unconfirmed
  * @param noAppendMs how long a log may stay unchanged; an idle writer appends once a second
  * @param electionMs the allowance for an election among the controllers, which overlaps detection
  * @param recoveryMs the allowance for a takeover, and for the producers to find the new writer
  */
 record FailoverTimeouts(
-    long tickMs, long silenceMs, long stallMs, long noAppendMs, long electionMs, long recoveryMs) {
+    long tickMs,
+    long replyTimeoutMs,
+    long stallMs,
+    long noAppendMs,
+    long electionMs,
+    long recoveryMs) {
   /** The promised limit of a stall. */
   static final long STALL_BOUND_MS = 5_000;
 
   static final FailoverTimeouts DEFAULT = new FailoverTimeouts(100, 800, 700, 1_400, 2_000, 1_500);
 
   FailoverTimeouts {
-    long detectionMs = 3 * tickMs + Math.max(silenceMs + noAppendMs, silenceMs + stallMs);
+    long detectionMs = 3 * tickMs + Math.max(replyTimeoutMs + noAppendMs, replyTimeoutMs + stallMs);
     long sumMs = Math.max(detectionMs, electionMs) + recoveryMs;
     if (sumMs > STALL_BOUND_MS) {
       throw new IllegalArgumentException(

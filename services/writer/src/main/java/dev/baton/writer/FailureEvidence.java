@@ -84,8 +84,8 @@ final class FailureEvidence {
     appendDurationsMs.clear();
     health.recordTick(peersByZone);
     return timeouts.tickMs()
-        * timeouts.silenceMs()
-        / (timeouts.silenceMs() + health.state().extraTimeoutMs());
+        * timeouts.replyTimeoutMs()
+        / (timeouts.replyTimeoutMs() + health.state().extraTimeoutMs());
   }
 
   /**

@@ -52,7 +52,7 @@ final class LocalHealth {
     this.monotonicMs = monotonicMs;
     this.lastTickMs = monotonicMs.getAsLong();
     this.peers =
-        new PeerFailureDetector(this::readRunningMs, timeouts.slowMs(), timeouts.silenceMs());
+        new PeerFailureDetector(this::readRunningMs, timeouts.slowMs(), timeouts.replyTimeoutMs());
   }
 
   PeerFailureDetector peers() {
@@ -88,9 +88,10 @@ final class LocalHealth {
     } else if (peersByZone.size() > 1 && names.stream().allMatch(peers::isLate)) {
       state = new Isolated(extraTimeoutMs);
       if (names.stream()
-          .allMatch(
-              name -> peers.measureSilenceMs(name) >= timeouts.silenceMs() + extraTimeoutMs)) {
-        // Links return one by one, and the first must not turn the others' silence into evidence.
+          .allMatch(name ->
+              peers.measureReplyDelayMs(name) >= timeouts.replyTimeoutMs() + extraTimeoutMs)) {
+        // Links return one by one, and the first must not turn the others' reply delay into
+        // evidence.
         names.forEach(peers::forgetReplies);
       }
     } else {
@@ -106,7 +107,7 @@ final class LocalHealth {
             .orElse(0);
     // A round trip waits for two loops.
     long delayMs = Math.max(roundTripMs, Math.round(2 * meanLatenessMs));
-    return Math.clamp(TIMEOUT_PER_DELAY * delayMs, timeouts.silenceMs(), timeouts.maxWaitMs())
-        - timeouts.silenceMs();
+    return Math.clamp(TIMEOUT_PER_DELAY * delayMs, timeouts.replyTimeoutMs(), timeouts.maxWaitMs())
+        - timeouts.replyTimeoutMs();
   }
 }

@@ -32,7 +32,7 @@ final class TakeoverPolicy {
   /**
    * What a standby knows of a partition's writer.
    *
-   * @param silenceMs the silence of its node within the present epoch
+   * @param replyDelayMs the reply delay of its node within the present epoch
    * @param isRival it took the partition from this node, and has not been heard since. Two nodes
    *     that cannot reach each other must not take a partition back and forth.
    * @param stallMs for how long it had confirmed nothing at its latest reply
@@ -41,7 +41,7 @@ final class TakeoverPolicy {
    */
   record WriterEvidence(
       PeerFailureDetector.State nodeState,
-      long silenceMs,
+      long replyDelayMs,
       boolean isRival,
       long stallMs,
       long unchangedLogMs,
@@ -74,10 +74,10 @@ final class TakeoverPolicy {
       Symptom symptom,
       List<PeerFailureDetector.State> earlierStandbys,
       long failedMs) {
-    long silentStandbyMs = symptom == Symptom.UNHEARD ? 0 : timeouts.recoveryMs();
+    long unresponsiveStandbyMs = symptom == Symptom.UNHEARD ? 0 : timeouts.recoveryMs();
     return failedMs
         >= earlierStandbys.stream()
-            .mapToLong(state -> state.isResponsive() ? timeouts.maxWaitMs() : silentStandbyMs)
+            .mapToLong(state -> state.isResponsive() ? timeouts.maxWaitMs() : unresponsiveStandbyMs)
             .sum();
   }
 
@@ -90,20 +90,22 @@ final class TakeoverPolicy {
       FailoverTimeouts timeouts, WriterEvidence writer, LocalEvidence local) {
     long extraMs =
         local.health() instanceof LocalHealth.Isolated
-            ? timeouts.maxWaitMs() - timeouts.silenceMs()
+            ? timeouts.maxWaitMs() - timeouts.replyTimeoutMs()
             : local.health().extraTimeoutMs();
     if (writer.demotedMs() >= timeouts.moveDeadlineMs() + extraMs) {
       return new Verdict(Symptom.DEMOTED, true);
     }
     if (writer.nodeState() == PeerFailureDetector.State.SUSPECTED && !writer.isRival()) {
       long timeoutMs =
-          Math.max(timeouts.silenceMs() + extraMs, OUTLIER_FACTOR * local.metadataRoundTripMs());
+          Math.max(
+              timeouts.replyTimeoutMs() + extraMs, OUTLIER_FACTOR * local.metadataRoundTripMs());
       return new Verdict(
           Symptom.SILENT,
-          writer.silenceMs() >= timeoutMs && !isSilentSincePause(timeouts, local.health(), writer));
+          writer.replyDelayMs() >= timeoutMs
+              && !isUnresponsiveSincePause(timeouts, local.health(), writer));
     }
     if (!writer.nodeState().isResponsive()) {
-      return writer.silenceMs() < timeouts.slowMs()
+      return writer.replyDelayMs() < timeouts.slowMs()
           ? Verdict.WORKING
           : new Verdict(
               Symptom.UNHEARD,
@@ -121,9 +123,9 @@ final class TakeoverPolicy {
         : Verdict.WORKING;
   }
 
-  private static boolean isSilentSincePause(
+  private static boolean isUnresponsiveSincePause(
       FailoverTimeouts timeouts, LocalHealth.State health, WriterEvidence writer) {
     return health instanceof LocalHealth.Resuming(long elapsedMs)
-        && writer.silenceMs() >= elapsedMs - timeouts.slowMs();
+        && writer.replyDelayMs() >= elapsedMs - timeouts.slowMs();
   }
 }

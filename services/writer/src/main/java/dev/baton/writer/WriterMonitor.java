@@ -118,7 +118,8 @@ final class WriterMonitor {
             timeouts,
             new TakeoverPolicy.WriterEvidence(
                 evidence.peers().getState(writer),
-                Math.min(evidence.peers().measureSilenceMs(writer), readClockMs() - epochStartMs),
+                Math.min(
+                    evidence.peers().measureReplyDelayMs(writer), readClockMs() - epochStartMs),
                 isWriterRival && !hasWorkingRelays(),
                 stallMs,
                 logProbe.getUnchangedMs(),
@@ -158,7 +159,7 @@ final class WriterMonitor {
         : Optional.of(Acquisition.RECEIVE).filter(_ -> isMoveDue());
   }
 
-  /** If so, a failed link does not explain the writer's silence. */
+  /** If so, a failed link does not explain the writer's reply delay. */
   private boolean hasWorkingRelays() {
     return host.features().isEnabled(Feature.RELAYS)
         && evidence.hearsAllZonesExcept(host.getZone(ownership.writer()));

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class FailoverClient {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverClient.class);
-  private static final long MIN_SILENCE_TIMEOUT_MS = MetadataRequest.Poll.MAX_WAIT_MS + 400;
-  private static final long MAX_SILENCE_TIMEOUT_MS = 3_000;
+  private static final long MIN_REPLY_TIMEOUT_MS = MetadataRequest.Poll.MAX_WAIT_MS + 400;
+  private static final long MAX_REPLY_TIMEOUT_MS = 3_000;
   private static final long TIMEOUT_DECAY_MS_PER_REPLY = 50;
   private static final long PROBE_TIMEOUT_MS = 4_000;
   private static final long PROBE_RETRY_DELAY_MS = 100;
@@ -48,7 +48,7 @@ final class FailoverClient {
   private final Endpoint preferredController;
 
   private @Nullable ControllerChannel active;
-  private long silenceTimeoutMs = MIN_SILENCE_TIMEOUT_MS;
+  private long replyTimeoutMs = MIN_REPLY_TIMEOUT_MS;
   private long lastReplyMs;
   private String lastFailure = "no reply";
   private boolean isClosed;
@@ -67,7 +67,7 @@ final class FailoverClient {
         controllers.get(ThreadLocalRandom.current().nextInt(controllers.size()));
     loop.execute(() -> {
       startSearch();
-      checkSilence();
+      checkReplyTimeout();
       probeStandbys();
     });
   }
@@ -127,14 +127,14 @@ final class FailoverClient {
         });
   }
 
-  private void checkSilence() {
-    long remainingMs = lastReplyMs + silenceTimeoutMs - loop.monotonicMs();
+  private void checkReplyTimeout() {
+    long remainingMs = lastReplyMs + replyTimeoutMs - loop.monotonicMs();
     if (remainingMs <= 0) {
       startSearch();
     }
     loop.schedule(
-        remainingMs <= 0 ? MIN_SILENCE_TIMEOUT_MS : Math.min(remainingMs, MIN_SILENCE_TIMEOUT_MS),
-        this::checkSilence);
+        remainingMs <= 0 ? MIN_REPLY_TIMEOUT_MS : Math.min(remainingMs, MIN_REPLY_TIMEOUT_MS),
+        this::checkReplyTimeout);
   }
 
   private void startSearch() {
@@ -187,7 +187,7 @@ final class FailoverClient {
   private void activateController(Endpoint controller) {
     if (active != null && !isConnected) {
       // Under overload every controller seems silent, and each change repeats the operations.
-      silenceTimeoutMs = Math.min(2 * silenceTimeoutMs, MAX_SILENCE_TIMEOUT_MS);
+      replyTimeoutMs = Math.min(2 * replyTimeoutMs, MAX_REPLY_TIMEOUT_MS);
     }
     recordReply();
     if (isClosed || isActive(controller)) {
@@ -210,8 +210,7 @@ final class FailoverClient {
   private void recordReply() {
     isConnected = true;
     lastReplyMs = loop.monotonicMs();
-    silenceTimeoutMs =
-        Math.max(silenceTimeoutMs - TIMEOUT_DECAY_MS_PER_REPLY, MIN_SILENCE_TIMEOUT_MS);
+    replyTimeoutMs = Math.max(replyTimeoutMs - TIMEOUT_DECAY_MS_PER_REPLY, MIN_REPLY_TIMEOUT_MS);
   }
 
   private void handleFailure(Endpoint controller, Throwable failure) {

@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A silent connection is closed early only if TCP is retransmitting: after a network cut, a new
  * connection works long before the retransmissions do. A peer that is merely slow keeps its
- * connection, because more handshakes would add to its load. Silence is counted in timer ticks, so
- * that a pause of this process is not held against the peer.
+ * connection, because more handshakes would add to its load. The reply delay is counted in timer
+ * ticks, so that a pause of this process is not held against the peer.
  */
 final class ClientConnection extends FrameHandler {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
-  private static final int MAX_SILENT_TICKS = 60;
-  private static final int MAX_SILENT_TICKS_IF_RETRANSMITTING = 3;
+  private static final int MAX_IDLE_TICKS = 60;
+  private static final int MAX_IDLE_TICKS_IF_RETRANSMITTING = 3;
 
   private record PendingCall<R>(
       Codec<R> codec, CompletableFuture<R> result, ScheduledFuture<?> timer) {
@@ -68,8 +68,8 @@ final class ClientConnection extends FrameHandler {
   private @Nullable Channel channel;
   private @Nullable UnavailableException closeCause;
   private int nextCallId;
-  private int silentTickCount;
-  private boolean hasTimedOutInSilence;
+  private int idleTickCount;
+  private boolean hasTimedOutWithoutReply;
   private boolean isTickScheduled;
 
   ClientConnection(
@@ -113,8 +113,8 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   void onBytesReceived(Channel source) {
-    silentTickCount = 0;
-    hasTimedOutInSilence = false;
+    idleTickCount = 0;
+    hasTimedOutWithoutReply = false;
   }
 
   @Override
@@ -199,7 +199,7 @@ final class ClientConnection extends FrameHandler {
   private void expireCall(int callId) {
     PendingCall<?> call = pendingCalls.remove(callId);
     if (call != null) {
-      hasTimedOutInSilence = true;
+      hasTimedOutWithoutReply = true;
       writer.cancelFrame(callId);
       call.failWith(createFailure("timed out"));
     }
@@ -208,23 +208,23 @@ final class ClientConnection extends FrameHandler {
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      loop.schedule(this::checkSilence, Frame.KEEP_ALIVE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::checkReplyTimeout, Frame.KEEP_ALIVE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void checkSilence() {
+  private void checkReplyTimeout() {
     isTickScheduled = false;
-    if (closeCause != null || (pendingCalls.isEmpty() && !hasTimedOutInSilence)) {
+    if (closeCause != null || (pendingCalls.isEmpty() && !hasTimedOutWithoutReply)) {
       return;
     }
-    silentTickCount++;
-    if (silentTickCount >= MAX_SILENT_TICKS
-        || (silentTickCount >= MAX_SILENT_TICKS_IF_RETRANSMITTING && isRetransmitting())) {
+    idleTickCount++;
+    if (idleTickCount >= MAX_IDLE_TICKS
+        || (idleTickCount >= MAX_IDLE_TICKS_IF_RETRANSMITTING && isRetransmitting())) {
       closeConnection(
-          "nothing received for " + silentTickCount * Frame.KEEP_ALIVE_INTERVAL_MS + " ms");
+          "nothing received for " + idleTickCount * Frame.KEEP_ALIVE_INTERVAL_MS + " ms");
       return;
     }
-    if (silentTickCount > 1 && isAuthenticated()) {
+    if (idleTickCount > 1 && isAuthenticated()) {
       // TCP notices a cut only while it has something to send.
       writer.sendFrame(Frame.KEEP_ALIVE_FRAME);
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * bookie is saturated. Thread-safe.
  */
 final class HedgedReads {
-  private static final long SILENCE_MS = 120;
+  private static final long REPLY_TIMEOUT_MS = 120;
   private static final long MIN_PAUSE_MS = 100;
 
   private final BookieConnections connections;
@@ -87,9 +87,9 @@ final class HedgedReads {
     }
 
     private Cancellable scheduleHedge(String bookie, AtomicBoolean hasMovedOn) {
-      long dueMs = ThreadEventLoop.readMonotonicMs() + SILENCE_MS;
+      long dueMs = ThreadEventLoop.readMonotonicMs() + REPLY_TIMEOUT_MS;
       return loop.schedule(
-          SILENCE_MS,
+          REPLY_TIMEOUT_MS,
           () -> {
             if (result.isDone() || hasMovedOn.get()) {
               return;
@@ -97,7 +97,7 @@ final class HedgedReads {
             long nowMs = ThreadEventLoop.readMonotonicMs();
             // After a pause of this process, every bookie seems silent.
             boolean wasPaused = nowMs - dueMs > MIN_PAUSE_MS;
-            if (wasPaused || connections.hasRepliedSince(bookie, nowMs - SILENCE_MS)) {
+            if (wasPaused || connections.hasRepliedSince(bookie, nowMs - REPLY_TIMEOUT_MS)) {
               scheduleHedge(bookie, hasMovedOn);
             } else if (!hasMovedOn.getAndSet(true)) {
               states.suspectBookie(bookie);

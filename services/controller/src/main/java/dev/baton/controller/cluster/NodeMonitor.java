@@ -15,8 +15,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * Polls every registered node. Silence is counted in polls and a late reply ends it, so neither a
- * pause of this process nor a slow node looks like a failure. The loop writes; any thread reads.
+ * Polls every registered node. The reply delay is counted in polls and a late reply ends it, so
+ * neither a pause of this process nor a slow node looks like a failure. The loop writes; any thread
+ * reads.
  */
 public final class NodeMonitor {
   private static final long LEADER_INTERVAL_MS = 500;
@@ -60,7 +61,7 @@ public final class NodeMonitor {
           new NodeObservation(
               node,
               previous.status(),
-              previous.silenceMs() + intervalMs,
+              previous.replyDelayMs() + intervalMs,
               previous.isRunning() ? previous.uptimeMs() + intervalMs : 0,
               previous.eventsPerSecond(),
               previous.reportCount()));

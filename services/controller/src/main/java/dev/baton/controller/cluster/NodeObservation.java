@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What polling has shown about one node.
  *
  * @param status its last reply, if it ever replied
- * @param silenceMs the polling time since that reply, which excludes pauses of the observer
+ * @param replyDelayMs the polling time since that reply, which excludes pauses of the observer
  * @param uptimeMs the polling time for which it has been running without interruption
  * @param eventsPerSecond the rate of its writers between its last two replies
  * @param reportCount the number of its replies
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeObservation(
     NodeInfo info,
     @Nullable NodeStatus status,
-    long silenceMs,
+    long replyDelayMs,
     long uptimeMs,
     double eventsPerSecond,
     long reportCount) {
@@ -31,7 +31,7 @@ public record NodeObservation(
   }
 
   public boolean isDown() {
-    return silenceMs > LIVENESS_TIMEOUT_MS;
+    return replyDelayMs > LIVENESS_TIMEOUT_MS;
   }
 
   public boolean isRunning() {

@@ -191,14 +191,14 @@ public final class PlacementManager {
             .filter(node ->
                 node.status() != null
                     && node.status().isReady()
-                    && node.silenceMs() <= JOB_TIMEOUT_MS)
+                    && node.replyDelayMs() <= JOB_TIMEOUT_MS)
             .toList();
     return ready.isEmpty() ? nodes : ready;
   }
 
   /**
    * Rebalancing then could replace the standbys by nodes that lack the writer's state, and would
-   * start to count its silence anew.
+   * start to count its reply delay anew.
    */
   private static boolean isTakeoverDue(ClusterSnapshot snapshot, int partition) {
     Route route = snapshot.routes().get(partition);
@@ -235,7 +235,7 @@ public final class PlacementManager {
         node ->
             placedNodes.contains(node.name())
                 && node.hasPhase(NodeStatus.Phase.RUNNING)
-                && node.silenceMs() <= timeoutMs;
+                && node.replyDelayMs() <= timeoutMs;
     long joinDelayMs = nodes.stream().anyMatch(isRetained) ? JOIN_DELAY_MS : 0;
     return nodes.stream()
         .filter(isRetained.or(node -> node.isRunning() && node.uptimeMs() >= joinDelayMs))
@@ -248,7 +248,7 @@ public final class PlacementManager {
     List<NodeObservation> nodes = snapshot.listNodes(Role.QUERY);
     Set<String> presentNodes =
         nodes.stream()
-            .filter(node -> node.silenceMs() <= REPLICA_TIMEOUT_MS)
+            .filter(node -> node.replyDelayMs() <= REPLICA_TIMEOUT_MS)
             .map(NodeObservation::name)
             .collect(Collectors.toSet());
     List<NodeInfo> eligibleNodes =

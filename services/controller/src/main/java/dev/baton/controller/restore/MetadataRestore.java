@@ -35,7 +35,7 @@ public final class MetadataRestore {
   private final RestoreRequest request;
   private final ImageImport imageImport;
   private final MetadataImage backup;
-  private final Map<String, Endpoint> silentHolders;
+  private final Map<String, Endpoint> unresponsiveHolders;
   private final List<MetadataImage> copies = new ArrayList<>();
   private long copyDeadlineMs = Long.MAX_VALUE;
 
@@ -49,7 +49,7 @@ public final class MetadataRestore {
     this.request = request;
     imageImport = new ImageImport(server);
     backup = RestoreRequest.getImageDirectory(node.dataDirectory()).readImage();
-    silentHolders = new TreeMap<>(copyHolders);
+    unresponsiveHolders = new TreeMap<>(copyHolders);
   }
 
   /**
@@ -84,10 +84,10 @@ public final class MetadataRestore {
 
   private MetadataImage selectImage() {
     copyDeadlineMs = Math.min(copyDeadlineMs, ThreadEventLoop.readMonotonicMs() + COPY_TIMEOUT_MS);
-    silentHolders.values().removeIf(this::tryFetchCopy);
-    if (!silentHolders.isEmpty() && ThreadEventLoop.readMonotonicMs() < copyDeadlineMs) {
+    unresponsiveHolders.values().removeIf(this::tryFetchCopy);
+    if (!unresponsiveHolders.isEmpty() && ThreadEventLoop.readMonotonicMs() < copyDeadlineMs) {
       throw new UnavailableException(
-          "the restore waits for the copies of the metadata on " + silentHolders.keySet());
+          "the restore waits for the copies of the metadata on " + unresponsiveHolders.keySet());
     }
     if (copies.isEmpty() && !request.discardLog()) {
       throw new UnavailableException(

@@ -29,12 +29,14 @@ public record Measurement(
   /** The events that a rule counts. */
   public record Selection(String dataset, List<Filter> filters, FilterCombination combination) {}
 
-  /** Returns whether a tally takes kilobytes, as opposed to a few numbers. */
+  /** Returns whether a subtotal takes kilobytes, as opposed to a few numbers. */
   public boolean hasSketch() {
     return estimateSketchBytes() > 0;
   }
 
-  /** Returns the largest encoded size of a tally's sketches or groups, or 0 if it has neither. */
+  /**
+   * Returns the largest encoded size of a subtotal's sketches or groups, or 0 if it has neither.
+   */
   public int estimateSketchBytes() {
     int sketchBytes = 0;
     for (Calculation calculation : calculations) {

@@ -118,42 +118,43 @@ public final class MeasurementPlan {
   }
 
   /**
-   * Adds the events of {@code block} to the tallies of the measurements whose numbers {@code
+   * Adds the events of {@code block} to the subtotals of the measurements whose numbers {@code
    * isApplied} accepts when their turn comes.
    *
    * @param rows scratch space
-   * @param tallies by index of measurement; null until one matches an event
-   * @param onGrowth gets the bytes by which a tally grew, and may remove tallies from the array
+   * @param subtotals by index of measurement; null until one matches an event
+   * @param onGrowth gets the bytes by which a subtotal grew, and may remove subtotals from the
+   *     array
    */
   public void measureBlock(
       Block block,
       LongPredicate isApplied,
       RowSelection rows,
-      PartialAggregate[] tallies,
+      PartialAggregate[] subtotals,
       LongConsumer onGrowth) {
     BlockScan scan = new BlockScan(block, rows, conditions);
     for (String dataset : listDatasetKeys(block)) {
       for (Step step : stepsByDataset.getOrDefault(dataset, List.of())) {
         if (isApplied.test(step.number()) && scan.selectRows(step.conditionIndexes())) {
-          onGrowth.accept(addSelectedRows(scan, step, tallies));
+          onGrowth.accept(addSelectedRows(scan, step, subtotals));
         }
       }
     }
   }
 
-  /** Returns the bytes by which the step's tally grew. */
-  private static long addSelectedRows(BlockScan scan, Step step, PartialAggregate[] tallies) {
-    PartialAggregate tally = tallies[step.index()];
-    long previousBytes = tally == null ? 0 : tally.estimateBytes();
-    if (tally == null) {
-      tally = PartialAggregate.createForEvents(step.measurement());
-      tallies[step.index()] = tally;
+  /** Returns the bytes by which the step's subtotal grew. */
+  private static long addSelectedRows(BlockScan scan, Step step, PartialAggregate[] subtotals) {
+    PartialAggregate subtotal = subtotals[step.index()];
+    long previousBytes = subtotal == null ? 0 : subtotal.estimateBytes();
+    if (subtotal == null) {
+      subtotal = PartialAggregate.createForEvents(step.measurement());
+      subtotals[step.index()] = subtotal;
     }
-    tally.addEvents(scan);
+    subtotal.addEvents(scan);
     if (step.goodConditionIndexes() != null && scan.retainRows(step.goodConditionIndexes())) {
-      tally.addGoodEvents(scan);
+      subtotal.addGoodEvents(scan);
     }
-    return tally.estimateBytes() - previousBytes;
+    return subtotal.estimateBytes() - previousBytes;
   }
 
   private static Set<String> listDatasetKeys(Block block) {

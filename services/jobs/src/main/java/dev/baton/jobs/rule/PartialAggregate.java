@@ -14,7 +14,7 @@ public final class PartialAggregate {
   private long eventWeight;
   private long goodWeight;
 
-  /** Creates one that only merges tallies, and so need not compile its calculations' filters. */
+  /** Creates one that only merges subtotals, and so need not compile its calculations' filters. */
   public PartialAggregate(Measurement measurement) {
     this(
         measurement,
@@ -94,16 +94,16 @@ public final class PartialAggregate {
     goodWeight += scan.sumSampleRates();
   }
 
-  /** Adds a tally of the same measurement. */
-  public void addTally(Tally tally) {
-    eventCount += tally.eventCount();
-    goodCount += tally.goodCount();
-    eventWeight += tally.eventWeight();
-    goodWeight += tally.goodWeight();
-    mergeAggregate(tally.aggregate());
+  /** Adds a subtotal of the same measurement. */
+  public void addSubtotal(Subtotal subtotal) {
+    eventCount += subtotal.eventCount();
+    goodCount += subtotal.goodCount();
+    eventWeight += subtotal.eventWeight();
+    goodWeight += subtotal.goodWeight();
+    mergeAggregate(subtotal.aggregate());
   }
 
-  /** Adds {@link Tally#aggregate()} without the tally's counters. */
+  /** Adds {@link Subtotal#aggregate()} without the subtotal's counters. */
   public void mergeAggregate(byte[] encoded) {
     if (aggregate != null && encoded.length > 0) {
       aggregate.mergeBytes(encoded);
@@ -111,9 +111,9 @@ public final class PartialAggregate {
   }
 
   /** Encodes the result, within {@link Measurement#estimateSketchBytes()}. */
-  public Tally toTally() {
+  public Subtotal toSubtotal() {
 
-    return new Tally(
+    return new Subtotal(
         eventCount,
         goodCount,
         eventWeight,

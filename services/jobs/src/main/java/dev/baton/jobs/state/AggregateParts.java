@@ -48,7 +48,7 @@ final class AggregateParts {
     }
     PartialAggregate merged = new PartialAggregate(measurement);
     extended.listParts().forEach(merged::mergeAggregate);
-    return new AggregateParts(merged.toTally().aggregate(), null);
+    return new AggregateParts(merged.toSubtotal().aggregate(), null);
   }
 
   /**

@@ -4,7 +4,7 @@ import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.Recipient;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,11 +124,11 @@ final class AlertState {
     return !incidentsByGroupKey.isEmpty();
   }
 
-  void addTally(long second, Tally tally, long nowSecond) {
+  void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
     long minEndSecond = Math.max(evaluatedSecond, nowSecond - maxDelaySeconds);
-    window.addTally(second, tally, minEndSecond).ifPresent(this::advanceTo);
+    window.addSubtotal(second, subtotal, minEndSecond).ifPresent(this::advanceTo);
     if (lateWindow != null) {
-      lateWindow.addTally(second, tally, minEndSecond).ifPresent(this::advanceTo);
+      lateWindow.addSubtotal(second, subtotal, minEndSecond).ifPresent(this::advanceTo);
     }
   }
 

@@ -2,7 +2,7 @@ package dev.baton.jobs.state;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.jobs.rule.Measurement;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Tallies in the order of their start seconds. The counters are stored as prefix sums, so the sum
+ * Subtotals in the order of their start seconds. The counters are stored as prefix sums, so the sum
  * of any run of buckets is one subtraction. Aggregates stay encoded, because a decoded sketch takes
  * up to eight times the memory. Not thread-safe.
  */
@@ -37,25 +37,25 @@ final class Buckets {
     this.measurement = measurement;
   }
 
-  void addTally(long startSecond, Tally tally) {
+  void addSubtotal(long startSecond, Subtotal subtotal) {
     int index = findIndex(startSecond);
     if (index == end || startSeconds[index] != startSecond) {
       index = insertBucket(startSecond);
     }
     for (int later = index + 1; later <= end; later++) {
-      prefixSums[later * COUNTER_COUNT] += tally.eventCount();
-      prefixSums[later * COUNTER_COUNT + 1] += tally.goodCount();
-      prefixSums[later * COUNTER_COUNT + 2] += tally.eventWeight();
-      prefixSums[later * COUNTER_COUNT + 3] += tally.goodWeight();
+      prefixSums[later * COUNTER_COUNT] += subtotal.eventCount();
+      prefixSums[later * COUNTER_COUNT + 1] += subtotal.goodCount();
+      prefixSums[later * COUNTER_COUNT + 2] += subtotal.eventWeight();
+      prefixSums[later * COUNTER_COUNT + 3] += subtotal.goodWeight();
     }
-    setAggregate(index, aggregates[index].withPart(tally.aggregate(), measurement));
+    setAggregate(index, aggregates[index].withPart(subtotal.aggregate(), measurement));
   }
 
   /**
    * Returns the counters of the buckets that start from {@code fromSecond} and before {@code
    * toSecond}.
    */
-  Tally sumCounters(long fromSecond, long toSecond) {
+  Subtotal sumCounters(long fromSecond, long toSecond) {
     return subtractPrefixes(findIndex(fromSecond), findIndex(toSecond), NO_AGGREGATE);
   }
 
@@ -66,10 +66,10 @@ final class Buckets {
         : Arrays.asList(Arrays.copyOfRange(aggregates, findIndex(fromSecond), findIndex(toSecond)));
   }
 
-  /** Writes each bucket's tally after the second to which {@code toSecond} maps its start. */
+  /** Writes each bucket's subtotal after the second to which {@code toSecond} maps its start. */
   void writeTo(CodedOutputStream output, LongUnaryOperator toSecond) throws IOException {
     for (int index = first; index < end; index++) {
-      // Only the first part's tally has the counters.
+      // Only the first part's subtotal has the counters.
       int fromIndex = index;
       for (byte[] part : aggregates[index].listParts()) {
         output.writeInt64NoTag(toSecond.applyAsLong(startSeconds[index]));
@@ -144,10 +144,10 @@ final class Buckets {
     aggregates[index] = aggregate;
   }
 
-  private Tally subtractPrefixes(int fromIndex, int toIndex, byte[] aggregate) {
+  private Subtotal subtractPrefixes(int fromIndex, int toIndex, byte[] aggregate) {
     int from = fromIndex * COUNTER_COUNT;
     int to = toIndex * COUNTER_COUNT;
-    return new Tally(
+    return new Subtotal(
         prefixSums[to] - prefixSums[from],
         prefixSums[to + 1] - prefixSums[from + 1],
         prefixSums[to + 2] - prefixSums[from + 2],

@@ -1,15 +1,15 @@
 package dev.baton.jobs.state;
 
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import dev.baton.scan.aggregate.StateEncoding;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** The encoding of a commit's results: a sequence of measurement number, second and tally. */
+/** The encoding of a commit's results: a sequence of measurement number, second and subtotal. */
 public final class Deltas {
   /** The result of one measurement for the events that were appended in one second. */
-  public record Delta(long measurementNumber, long second, Tally tally) {}
+  public record Delta(long measurementNumber, long second, Subtotal subtotal) {}
 
   private Deltas() {}
 
@@ -18,7 +18,7 @@ public final class Deltas {
       for (Delta delta : deltas) {
         output.writeInt64NoTag(delta.measurementNumber());
         output.writeInt64NoTag(delta.second());
-        delta.tally().writeTo(output);
+        delta.subtotal().writeTo(output);
       }
     });
   }
@@ -34,10 +34,10 @@ public final class Deltas {
         input -> {
           long measurementNumber = input.readInt64();
           long second = input.readInt64();
-          Tally tally = Tally.readFrom(input);
+          Subtotal subtotal = Subtotal.readFrom(input);
           RuleState rule = rulesByNumber.get(measurementNumber);
           if (rule != null) {
-            action.accept(rule, new Delta(measurementNumber, second, tally));
+            action.accept(rule, new Delta(measurementNumber, second, subtotal));
           }
         });
   }

@@ -132,8 +132,8 @@ public final class RuleSet {
         deltas,
         rulesByNumber,
         (rule, delta) ->
-            rule.addTally(
-                Math.clamp(delta.second(), minSecond, nowSecond), delta.tally(), nowSecond));
+            rule.addSubtotal(
+                Math.clamp(delta.second(), minSecond, nowSecond), delta.subtotal(), nowSecond));
   }
 
   void applyChanges(List<RuleGroup> groups, boolean isUpgraded, long nowSecond) {

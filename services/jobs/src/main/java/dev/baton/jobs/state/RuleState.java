@@ -6,7 +6,7 @@ import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.SloSpec;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -148,13 +148,13 @@ final class RuleState {
         .findFirst();
   }
 
-  void addTally(long second, Tally tally, long nowSecond) {
-    eventCount += tally.eventCount();
+  void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
+    eventCount += subtotal.eventCount();
     if (period != null) {
-      period.addTally(second, tally, nowSecond);
+      period.addSubtotal(second, subtotal, nowSecond);
     }
     for (AlertState alert : alerts) {
-      alert.addTally(second, tally, nowSecond);
+      alert.addSubtotal(second, subtotal, nowSecond);
     }
   }
 

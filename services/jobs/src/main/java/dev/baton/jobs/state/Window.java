@@ -2,15 +2,15 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.PartialAggregate;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import dev.baton.scan.aggregate.StateEncoding;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * A rule's recent tallies, in buckets of time. Thread-safe: the state's thread adds tallies while
- * others evaluate. Sums merge their aggregates outside the lock.
+ * A rule's recent subtotals, in buckets of time. Thread-safe: the state's thread adds subtotals
+ * while others evaluate. Sums merge their aggregates outside the lock.
  */
 final class Window {
   private static final int MAX_BUCKETS_PER_RANGE = 120;
@@ -38,7 +38,7 @@ final class Window {
     buckets = new Buckets(measurement);
     StateEncoding.decodeEntries(
         encoded,
-        input -> buckets.addTally(getBucketStart(input.readInt64()), Tally.readFrom(input)));
+        input -> buckets.addSubtotal(getBucketStart(input.readInt64()), Subtotal.readFrom(input)));
   }
 
   static int computeBucketSeconds(Measurement measurement, int rangeSeconds, int frequencySeconds) {
@@ -58,14 +58,14 @@ final class Window {
   }
 
   /**
-   * Adds {@code tally}, and discards the buckets that no range with an end from {@code
+   * Adds {@code subtotal}, and discards the buckets that no range with an end from {@code
    * minEndSecond} includes, or that exceed the window's memory.
    *
    * @return the last end of a range that lost a bucket for lack of memory
    */
-  synchronized OptionalLong addTally(long second, Tally tally, long minEndSecond) {
+  synchronized OptionalLong addSubtotal(long second, Subtotal subtotal, long minEndSecond) {
     boolean isInLastBucket = buckets.endsWith(getBucketStart(second));
-    buckets.addTally(getBucketStart(second), tally);
+    buckets.addSubtotal(getBucketStart(second), subtotal);
     if (!isInLastBucket || measurement.hasSketch()) {
       discardBefore(getRangeStart(minEndSecond));
     }
@@ -94,7 +94,7 @@ final class Window {
     PartialAggregate sum = new PartialAggregate(measurement);
     List<AggregateParts> aggregates;
     synchronized (this) {
-      sum.addTally(buckets.sumCounters(getRangeStart(endSecond), endSecond));
+      sum.addSubtotal(buckets.sumCounters(getRangeStart(endSecond), endSecond));
       aggregates = buckets.listAggregates(getRangeStart(endSecond), endSecond);
     }
     aggregates.forEach(aggregate -> aggregate.listParts().forEach(sum::mergeAggregate));

@@ -11,12 +11,12 @@
  * dev.baton.jobs.state.JobState.Snapshot}. The numerous parts are byte strings of protobuf varints:
  *
  * <pre>
- * deltas = (measurement_number second tally)*
- * window = (start_second tally)*
- * tally  = event_count good_count event_weight good_weight aggregate_length aggregate_bytes
+ * deltas = (measurement_number second subtotal)*
+ * window = (start_second subtotal)*
+ * subtotal  = event_count good_count event_weight good_weight aggregate_length aggregate_bytes
  * </pre>
  *
- * <p>A window may have several tallies for one second. {@code aggregate_bytes} is the state of a
+ * <p>A window may have several subtotals for one second. {@code aggregate_bytes} is the state of a
  * {@code dev.baton.scan.Aggregate}, or, with breakdowns or several calculations, of a {@code
  * dev.baton.jobs.rule.GroupedAggregation}. Version 1, which is written below feature level 2, has
  * only the first five kinds of record, and no nullable field other than an alert's incident.

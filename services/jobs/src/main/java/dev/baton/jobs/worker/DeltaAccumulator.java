@@ -23,15 +23,15 @@ public final class DeltaAccumulator {
     void onResults(int environmentId, int byteCount);
   }
 
-  private record Tallies(int environmentId, PartialAggregate[] byMeasurement) {}
+  private record Subtotals(int environmentId, PartialAggregate[] byMeasurement) {}
 
   private final Map<Integer, MeasurementPlan> plansByEnvironmentId;
   private final RowSelection rows;
   private final ResultBudget budget;
   private final ResultListener listener;
 
-  /** The tallies of {@link #currentSecond}. Earlier ones are in {@link #encodedDeltas}. */
-  private final Map<MeasurementPlan, Tallies> talliesByPlan = new LinkedHashMap<>();
+  /** The subtotals of {@link #currentSecond}. Earlier ones are in {@link #encodedDeltas}. */
+  private final Map<MeasurementPlan, Subtotals> subtotalsByPlan = new LinkedHashMap<>();
 
   private ByteArrayOutputStream encodedDeltas = new ByteArrayOutputStream();
   private long currentSecond;
@@ -68,17 +68,17 @@ public final class DeltaAccumulator {
     }
     long second = logged.appendTimeMs() / 1000;
     if (second != currentSecond) {
-      encodeTallies();
+      encodeSubtotals();
       currentSecond = second;
     }
-    Tallies tallies =
-        talliesByPlan.computeIfAbsent(
-            plan, _ -> new Tallies(environmentId, new PartialAggregate[plan.measurementCount()]));
+    Subtotals subtotals =
+        subtotalsByPlan.computeIfAbsent(
+            plan, _ -> new Subtotals(environmentId, new PartialAggregate[plan.measurementCount()]));
     plan.measureBlock(
         block,
         number -> number <= ruleSetVersion && isRetained(environmentId, plan, number),
         rows,
-        tallies.byMeasurement(),
+        subtotals.byMeasurement(),
         this::addDecodedBytes);
   }
 
@@ -100,7 +100,7 @@ public final class DeltaAccumulator {
    * #releaseDrainedDeltas}.
    */
   public byte[] drainDeltas() {
-    encodeTallies();
+    encodeSubtotals();
     byte[] deltas = encodedDeltas.toByteArray();
     encodedDeltas = new ByteArrayOutputStream();
     unreleasedDrainedBytes += deltas.length;
@@ -116,15 +116,17 @@ public final class DeltaAccumulator {
   }
 
   void clear() {
-    talliesByPlan.clear();
+    subtotalsByPlan.clear();
     var _ = drainDeltas();
     releaseDrainedDeltas();
   }
 
-  /** Ends a series of batches. Decoded tallies are several times larger, and outside the budget. */
-  void encodeTallies() {
-    flushTallies();
-    talliesByPlan.clear();
+  /**
+   * Ends a series of batches. Decoded subtotals are several times larger, and outside the budget.
+   */
+  void encodeSubtotals() {
+    flushSubtotals();
+    subtotalsByPlan.clear();
   }
 
   /** One batch can take minutes, and deleting its rules must end that. */
@@ -136,26 +138,26 @@ public final class DeltaAccumulator {
   private void addDecodedBytes(long byteCount) {
     decodedBytes += byteCount;
     if (decodedBytes > budget.getMaxDecodedBytes()) {
-      flushTallies();
+      flushSubtotals();
     }
   }
 
-  private void flushTallies() {
-    talliesByPlan.forEach((plan, tallies) -> {
-      PartialAggregate[] decoded = tallies.byMeasurement();
+  private void flushSubtotals() {
+    subtotalsByPlan.forEach((plan, subtotals) -> {
+      PartialAggregate[] decoded = subtotals.byMeasurement();
       List<Deltas.Delta> deltas = new ArrayList<>();
       for (int index = 0; index < decoded.length; index++) {
         if (decoded[index] != null) {
           deltas.add(
               new Deltas.Delta(
-                  plan.getMeasurementNumber(index), currentSecond, decoded[index].toTally()));
+                  plan.getMeasurementNumber(index), currentSecond, decoded[index].toSubtotal()));
         }
       }
       Arrays.fill(decoded, null);
       byte[] encoded = Deltas.encodeDeltas(deltas);
       budget.acquireBytes(encoded.length);
       encodedDeltas.writeBytes(encoded);
-      listener.onResults(tallies.environmentId(), encoded.length);
+      listener.onResults(subtotals.environmentId(), encoded.length);
     });
     decodedBytes = 0;
   }

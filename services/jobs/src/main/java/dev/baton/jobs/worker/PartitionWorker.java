@@ -221,7 +221,7 @@ public final class PartitionWorker implements Service {
     List<LoggedBatch> added;
     try {
       added = addBatches(result.batches());
-      counter.accumulator().encodeTallies();
+      counter.accumulator().encodeSubtotals();
     } catch (RuntimeException e) {
       stopReading(e);
       return;

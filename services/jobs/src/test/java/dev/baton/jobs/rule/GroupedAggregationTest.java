@@ -61,15 +61,15 @@ class GroupedAggregationTest {
                     expected
                         .computeIfAbsent("[" + request.status() + "]", _ -> new ArrayList<>())
                         .add(request));
-            PartialAggregate[] tallies = new PartialAggregate[1];
+            PartialAggregate[] subtotals = new PartialAggregate[1];
             new MeasurementPlan(new TreeMap<>(Map.of(1L, MEASUREMENT)))
                 .measureBlock(
                     Block.open(TestEvents.createBatch(random, 1, requests).payload()),
                     _ -> true,
                     new RowSelection(),
-                    tallies,
+                    subtotals,
                     _ -> {});
-            sum.addTally(tallies[0].toTally());
+            sum.addSubtotal(subtotals[0].toSubtotal());
           }
           assertThat(List.copyOf(sum.listKeys()))
               .isEqualTo(expected.keySet().stream().limit(1_000).toList());

@@ -48,20 +48,20 @@ class MeasurementPlanTest {
           SortedMap<Long, Measurement> measurements = new TreeMap<>();
           LongStream.range(0, 30)
               .forEach(number -> measurements.put(number, drawMeasurement(simulation)));
-          PartialAggregate[] tallies = new PartialAggregate[30];
+          PartialAggregate[] subtotals = new PartialAggregate[30];
 
           new MeasurementPlan(measurements)
               .measureBlock(
                   Block.open(TestEvents.createBatch(random, 1, requests).payload()),
                   number -> number <= 25,
                   new RowSelection(),
-                  tallies,
+                  subtotals,
                   _ -> {});
 
           measurements.forEach((number, measurement) ->
-              checkTally(
+              checkSubtotal(
                   Objects.requireNonNullElse(
-                      tallies[number.intValue()], new PartialAggregate(measurement)),
+                      subtotals[number.intValue()], new PartialAggregate(measurement)),
                   measurement,
                   number <= 25 ? requests : List.of()));
         });
@@ -91,16 +91,17 @@ class MeasurementPlanTest {
             new SplittableRandom(1),
             1,
             IntStream.range(0, 500_000).mapToObj(Request::ofStatus).toList());
-    PartialAggregate[] tallies = new PartialAggregate[400];
+    PartialAggregate[] subtotals = new PartialAggregate[400];
     new MeasurementPlan(measurements)
-        .measureBlock(Block.open(batch.payload()), _ -> true, new RowSelection(), tallies, _ -> {});
-    assertThat(tallies)
+        .measureBlock(
+            Block.open(batch.payload()), _ -> true, new RowSelection(), subtotals, _ -> {});
+    assertThat(subtotals)
         .extracting(PartialAggregate::eventCount)
         .containsOnly(columnFormat.equals("status") ? 499_900L : 500_000L);
   }
 
-  private static void checkTally(
-      PartialAggregate tally, Measurement measurement, List<Request> requests) {
+  private static void checkSubtotal(
+      PartialAggregate subtotal, Measurement measurement, List<Request> requests) {
     Measurement.Selection selection = measurement.selection();
     List<Request> selected =
         requests.stream()
@@ -109,8 +110,8 @@ class MeasurementPlanTest {
                         || selection.dataset().equalsIgnoreCase(request.dataset()))
                     && matchesFilters(request, selection.filters(), selection.combination()))
             .toList();
-    assertThat(tally.eventCount()).isEqualTo(selected.size());
-    assertThat(tally.eventWeight())
+    assertThat(subtotal.eventCount()).isEqualTo(selected.size());
+    assertThat(subtotal.eventWeight())
         .isEqualTo(selected.stream().mapToLong(Request::sampleRate).sum());
     if (measurement.goodFilters() != null) {
       List<Request> bad =
@@ -118,10 +119,10 @@ class MeasurementPlanTest {
               .filter(request ->
                   !matchesFilters(request, measurement.goodFilters(), FilterCombination.AND))
               .toList();
-      assertThat(tally.goodCount()).isEqualTo(selected.size() - bad.size());
-      assertThat(tally.badWeight()).isEqualTo(bad.stream().mapToLong(Request::sampleRate).sum());
+      assertThat(subtotal.goodCount()).isEqualTo(selected.size() - bad.size());
+      assertThat(subtotal.badWeight()).isEqualTo(bad.stream().mapToLong(Request::sampleRate).sum());
     } else if (!selected.isEmpty()) {
-      assertThat(tally.getValue(GroupKeys.UNGROUPED, 0))
+      assertThat(subtotal.getValue(GroupKeys.UNGROUPED, 0))
           .isEqualTo(
               selected.stream()
                   .mapToLong(request -> (long) request.status() * request.sampleRate())

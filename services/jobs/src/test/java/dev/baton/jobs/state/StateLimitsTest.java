@@ -10,7 +10,7 @@ import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.PartialAggregate;
 import dev.baton.jobs.rule.Recipient;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import dev.baton.log.Batch;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
@@ -46,13 +46,13 @@ class StateLimitsTest {
   void extremeMagnitudesNeitherGrowSketchNorChangePercentile(int sampleRate) {
     PartialAggregate sum = new PartialAggregate(MEDIAN);
     for (int round = 0; round < 5; round++) {
-      PartialAggregate tally =
+      PartialAggregate subtotal =
           measureValues(
               DoubleStream.concat(generateAllMagnitudes(), DoubleStream.of(700, 800, 900)),
               sampleRate);
-      sum.addTally(tally.toTally());
-      for (PartialAggregate checked : List.of(tally, sum)) {
-        assertThat(StateEncoding.encodeState(checked.toTally()::writeTo).length)
+      sum.addSubtotal(subtotal.toSubtotal());
+      for (PartialAggregate checked : List.of(subtotal, sum)) {
+        assertThat(StateEncoding.encodeState(checked.toSubtotal()::writeTo).length)
             .isLessThan(MEDIAN.estimateSketchBytes());
         assertThat(computeMedian(checked)).isBetween(792.0, 808.0);
       }
@@ -61,10 +61,10 @@ class StateLimitsTest {
 
   @Test
   void largeWeightsDoNotGrowSketch() {
-    PartialAggregate tally =
+    PartialAggregate subtotal =
         measureValues(
             random.doubles(100_000, -40, 60).map(exponent -> Math.pow(2, exponent)), 1_000_000_000);
-    assertThat(StateEncoding.encodeState(tally.toTally()::writeTo).length)
+    assertThat(StateEncoding.encodeState(subtotal.toSubtotal()::writeTo).length)
         .isLessThan(MEDIAN.estimateSketchBytes());
   }
 
@@ -83,15 +83,15 @@ class StateLimitsTest {
 
   @Test
   void delayedAlertSkipsEvaluationsWhoseBucketsExceedTheLimit() {
-    PartialAggregate tally = measureValues(generateAllMagnitudes(), 1);
+    PartialAggregate subtotal = measureValues(generateAllMagnitudes(), 1);
     AlertPolicy policy = new AlertPolicy("", 20, 1, List.of(), (_, _, _, _) -> Optional.empty());
     AlertState alert =
         new AlertState(policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
     AlertState.Snapshot snapshot = alert.toSnapshot();
     for (int second = 0; second < 100; second++) {
-      alert.addTally(second, tally.toTally(), second);
+      alert.addSubtotal(second, subtotal.toSubtotal(), second);
       AlertState restored = new AlertState(policy, MEDIAN, new Outbox(), snapshot);
-      restored.addTally(second, tally.toTally(), second);
+      restored.addSubtotal(second, subtotal.toSubtotal(), second);
       snapshot = restored.toSnapshot();
     }
     assertThat(alert.toSnapshot().window().length)
@@ -101,7 +101,7 @@ class StateLimitsTest {
     LongStream eventCounts =
         LongStream.rangeClosed(alert.evaluatedSecond() + 1, 100)
             .map(second -> alert.window().sumRange(second).eventCount());
-    assertThat(eventCounts).hasSizeGreaterThan(3).containsOnly(20 * tally.eventCount());
+    assertThat(eventCounts).hasSizeGreaterThan(3).containsOnly(20 * subtotal.eventCount());
   }
 
   @Test
@@ -133,13 +133,13 @@ class StateLimitsTest {
   @Test
   void smallAdditionsToLargeSketchSurviveSnapshotsUnchanged() {
     Window window = new Window(MEDIAN, 20, 1, new byte[0]);
-    window.addTally(0, measureValues(generateAllMagnitudes(), 1).toTally(), 0);
+    window.addSubtotal(0, measureValues(generateAllMagnitudes(), 1).toSubtotal(), 0);
     for (int index = 1; index < 100; index++) {
       Window restored = new Window(MEDIAN, 20, 1, window.toBytes());
       double value = index % 2 == 0 ? 700 : 900;
-      Tally tally = measureValues(DoubleStream.of(value), 4 * index).toTally();
-      window.addTally(0, tally, 0);
-      restored.addTally(0, tally, 0);
+      Subtotal subtotal = measureValues(DoubleStream.of(value), 4 * index).toSubtotal();
+      window.addSubtotal(0, subtotal, 0);
+      restored.addSubtotal(0, subtotal, 0);
       assertThat(restored.toBytes()).isEqualTo(window.toBytes());
       assertThat(computeMedian(restored.sumRange(1)) / value).isBetween(0.99, 1.01);
       assertThat(restored.estimateBytes()).isLessThan(21 << 10);
@@ -177,13 +177,14 @@ class StateLimitsTest {
             values
                 .mapToObj(value -> new TestEvents.Request("api", 200, value, sampleRate))
                 .toList());
-    PartialAggregate[] tallies = new PartialAggregate[1];
+    PartialAggregate[] subtotals = new PartialAggregate[1];
     new MeasurementPlan(new TreeMap<>(Map.of(1L, MEDIAN)))
-        .measureBlock(Block.open(batch.payload()), _ -> true, new RowSelection(), tallies, _ -> {});
-    return tallies[0];
+        .measureBlock(
+            Block.open(batch.payload()), _ -> true, new RowSelection(), subtotals, _ -> {});
+    return subtotals[0];
   }
 
-  private static double computeMedian(PartialAggregate tally) {
-    return tally.getValue(GroupKeys.UNGROUPED, 0).doubleValue();
+  private static double computeMedian(PartialAggregate subtotal) {
+    return subtotal.getValue(GroupKeys.UNGROUPED, 0).doubleValue();
   }
 }

@@ -3,7 +3,7 @@ package dev.baton.jobs.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.jobs.rule.Measurement;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.scan.FilterCombination;
 import java.util.List;
@@ -20,7 +20,7 @@ class WindowTest {
           List.of());
 
   @Test
-  void sumsEqualThoseOfEachTally() {
+  void sumsEqualThoseOfEachSubtotal() {
     Simulation.runSeeds(
         200,
         simulation -> {
@@ -30,8 +30,8 @@ class WindowTest {
           for (long end = 0; end < 400; end += simulation.random().nextInt(3)) {
             long second = end + simulation.random().nextInt(20);
             long count = simulation.random().nextInt(1_000);
-            window.addTally(
-                second, new Tally(count, 2 * count, 3 * count, 4 * count, new byte[0]), end);
+            window.addSubtotal(
+                second, new Subtotal(count, 2 * count, 3 * count, 4 * count, new byte[0]), end);
             countsBySecond.merge(second, count, Long::sum);
             if (simulation.drawBoolean(0.02)) {
               window = new Window(COUNT, rangeSeconds, 1, window.toBytes());
@@ -40,7 +40,7 @@ class WindowTest {
                 countsBySecond.subMap(end - rangeSeconds, end).values().stream()
                     .mapToLong(Long::longValue)
                     .sum();
-            Tally sum = window.sumRange(end).toTally();
+            Subtotal sum = window.sumRange(end).toSubtotal();
             assertThat(
                     new long[] {
                       sum.eventCount(), sum.goodCount(), sum.eventWeight(), sum.goodWeight()

@@ -7,7 +7,7 @@ import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.PartialAggregate;
-import dev.baton.jobs.rule.Tally;
+import dev.baton.jobs.rule.Subtotal;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.Watermark;
@@ -53,7 +53,7 @@ class WorkerMemoryTest {
       Map.of(LARGE_ENVIRONMENT, createPlan(TRIGGER_COUNT), SMALL_ENVIRONMENT, createPlan(1));
   private final ResultBudget budget = new ResultBudget(48 << 20);
   private final Map<PartitionWorker, CountedPrefix> prefixes = new LinkedHashMap<>();
-  private final long[] tallyEventCounts = new long[PARTITION_COUNT + 1];
+  private final long[] subtotalEventCounts = new long[PARTITION_COUNT + 1];
 
   @Test
   void countsBacklogExactlyInBoundedCommits() throws IOException {
@@ -66,7 +66,7 @@ class WorkerMemoryTest {
       assertThat(prefix.progress().checkpoint()).isEqualTo(log.getEnd(worker.partition()));
       assertThat(prefix.progress().boundaries()).hasSize(1);
     });
-    assertThat(Arrays.copyOf(tallyEventCounts, PARTITION_COUNT))
+    assertThat(Arrays.copyOf(subtotalEventCounts, PARTITION_COUNT))
         .containsOnly((long) eventCount * TRIGGER_COUNT);
   }
 
@@ -80,8 +80,8 @@ class WorkerMemoryTest {
       }
       commitResults();
     }
-    assertThat(tallyEventCounts[SMALL_PARTITION]).isEqualTo(1);
-    assertThat(Arrays.stream(tallyEventCounts).sum())
+    assertThat(subtotalEventCounts[SMALL_PARTITION]).isEqualTo(1);
+    assertThat(Arrays.stream(subtotalEventCounts).sum())
         .isLessThan((long) eventCount * TRIGGER_COUNT * PARTITION_COUNT);
   }
 
@@ -157,7 +157,7 @@ class WorkerMemoryTest {
                     .advanceTo(commit.end().checkpoint(), commit.end().boundaries()),
                 commit.horizon()));
         byteCount += commit.deltas().length;
-        tallyEventCounts[commit.partition()] += sumEventCounts(commit.deltas());
+        subtotalEventCounts[commit.partition()] += sumEventCounts(commit.deltas());
       }
     }
     return byteCount;
@@ -170,7 +170,7 @@ class WorkerMemoryTest {
     while (!input.isAtEnd()) {
       var _ = input.readInt64();
       var _ = input.readInt64();
-      sum.addTally(Tally.readFrom(input));
+      sum.addSubtotal(Subtotal.readFrom(input));
     }
     return sum.eventCount();
   }

@@ -128,7 +128,7 @@ final class ReplicaDirectory {
 
   /** A late reply counts too, because the slow network may be this node's. */
   boolean isUnresponsive(String node) {
-    return peers.measureSilenceMs(node) >= UNRESPONSIVE_TIMEOUT_MS;
+    return peers.measureReplyDelayMs(node) >= UNRESPONSIVE_TIMEOUT_MS;
   }
 
   private boolean isSlow(String node) {

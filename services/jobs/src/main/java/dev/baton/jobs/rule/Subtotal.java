@@ -9,10 +9,10 @@ import java.io.IOException;
  *
  * @param aggregate empty if the counters are the whole result
  */
-public record Tally(
+public record Subtotal(
     long eventCount, long goodCount, long eventWeight, long goodWeight, byte[] aggregate) {
-  public static Tally readFrom(CodedInputStream input) throws IOException {
-    return new Tally(
+  public static Subtotal readFrom(CodedInputStream input) throws IOException {
+    return new Subtotal(
         input.readInt64(),
         input.readInt64(),
         input.readInt64(),
