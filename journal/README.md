@@ -1,0 +1,85 @@
+# Journal
+
+One file for each key decision, with the options that were tried, their figures and their failures. An entry describes the
+code of its time, so some names in it no longer exist.
+
+## The log
+
+- [Handoff, fence and failure detection](fence.md)
+- [Model checking the handoff](model.md)
+- [Deduplication](deduplication.md)
+- [Group commit](group-commit.md)
+- [How readers learn of new records](tailing.md)
+- [Leaving a log cluster that has failed](evacuation.md)
+- [Failure detection, relays and demotion](failure-detection.md)
+- [Changing an environment's partitions](partition-maps.md)
+- [Orchestrating the switch](switch-orchestration.md)
+- [Placement](placement.md)
+- [Bugs in the log's writer and reader](bugs-log.md)
+- [Bugs in the controller](bugs-control.md)
+
+## Log engines
+
+- [The default log engine](log-engine.md)
+- [BookKeeper engine](bookkeeper-engine.md)
+- [A bookie's storage](bookie-storage.md)
+- [Damage on a bookie](bookie-damage.md)
+- [Kafka engine](kafka-engine.md)
+- [A fence on Kafka](kafka-fence.md)
+- [Stalls and ack latency on Kafka](kafka-stalls.md)
+- [Damaged disks under Kafka](kafka-damage.md)
+- [Bugs in the log engines](bugs-log-engines.md)
+
+## Metadata and operation
+
+- [Metadata on ZooKeeper](metadata.md)
+- [Damage to a controller's files](controller-damage.md)
+- [Old metadata, and restoring it](restore.md)
+- [Feature levels, the layout, and repairs of the checks](upgrades.md)
+- [Restarts, drains and credentials](operations.md)
+- [Transport](transport.md)
+
+## Ingest
+
+- [Decoding requests](ingest-decoding.md)
+- [Rejecting single events](partial-success.md)
+- [Admission at ingest](ingest-admission.md)
+- [Threads of an ingest node](ingest-threads.md)
+- [Restarting an ingest node under load](ingest-cold-start.md)
+- [The block format](block-format.md)
+- [zstd against LZ4 for blocks](block-codec.md)
+- [Small batches](small-batches.md)
+- [Bugs in ingest and transport](bugs-ingest.md)
+
+## Replicas, queries and jobs
+
+- [Replica storage](replica-storage.md)
+- [A replica's history: repair, retention and deletion](replica-history.md)
+- [The query engine, and the peers](query-engine.md)
+- [Query execution](query-execution.md)
+- [Isolating tenants on query nodes](query-isolation.md)
+- [Metrics, ratios and text filters](query-metrics.md)
+- [Fields inside objects](nested-fields.md)
+- [Alert and SLO jobs](jobs.md)
+- [One tenant against the others in the jobs](job-isolation.md)
+- [Bugs in blocks and replicas](bugs-store.md)
+- [Bugs in the jobs](bugs-jobs.md)
+
+## Checks
+
+- [Checking the promises from outside](checker.md)
+- [Long simulation runs and broken builds](simulations.md)
+- [Fault runs on separate machines](fault-runs.md)
+- [Bugs found on separate machines](bugs-fault-runs.md)
+- [Review against the sources and the manual](source-review.md)
+- [A second review for data loss](data-loss-review.md)
+- [The independent check of the promises](final-check.md)
+
+## Cost and scale
+
+- [The baseline](baseline.md)
+- [The damage matrix](damage-matrix.md)
+- [CPU that does not depend on the rate](fixed-costs.md)
+- [Reaching 2 million events/s](fleet.md)
+- [A fair conventional pipeline](peer-pipeline.md)
+- [A local cluster on two cores](small-machines.md)
