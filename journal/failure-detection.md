@@ -31,7 +31,15 @@ The first version violated the 5 s bound in 1 of 9,900 runs, and the second in 2
 - Five more runs stalled for 4.1 to 5.0 s, because each late reply made a slow node healthy in its
   own view. Once isolation ended only with a prompt reply, they took 0.9 to 2.1 s.
 
-SEEDS
+The third violated a bound in 4 of 100,000. Twice, a client that was cut off from a slow writer refused
+every relay as too slow. The other two passed once the growth probe read the route from the quorum: with a
+stale cache it had sampled an ended segment. The fourth had 0 violations in 100,000 seeds:
+
+| Faults of one | Runs | Longest stall | Runs above the aim (2 s for a machine, else 3 s) |
+| --- | --- | --- | --- |
+| Machine | 40,000 | 4.7 s | 331 |
+| Zone | 40,000 | 3.9 s | 29 |
+| Link | 20,000 | 2.0 s | 0 |
 
 ## Separate machines
 
@@ -66,3 +74,8 @@ readiness check, since it ran too little to hear the controller. A late timer no
 A query node at 5 Mbit/s failed only queries that entered through it (6 and 8), but was not demoted.
 We had guessed that its round trips would show the cap; they did not. Staleness now counts, and its first
 version forgot a node's history whenever it missed a poll.
+
+A third run, of the varied `fleet` at 300,000 events/s (38% of the CPU), had both fixes and verified. The starved node
+stalled probes for 2.2 s, and the longest hold at a ready node was 2.4 s. A query node at 30 and at 5 Mbit/s was demoted after 7 and 12 s,
+and failed 1 and 6 queries of the clients that kept it; no other node failed one of theirs. The first stayed demoted for 48 s after
+its fault. We did not find out whether it was still catching up.
