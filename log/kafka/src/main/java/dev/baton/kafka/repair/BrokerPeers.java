@@ -11,6 +11,7 @@ import dev.baton.transport.rpc.RpcMethod;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The client of {@link RepairProtocol}. It addresses nodes by Kafka's node ID, and blocks. */
 public final class BrokerPeers {
   private static final long DESCRIBE_TIMEOUT_MS = 2_000;
+  private static final long LATENCY_TIMEOUT_MS = 1_000;
   private static final long READ_TIMEOUT_MS = 20_000;
 
   private final ClusterAccess cluster;
@@ -31,6 +33,19 @@ public final class BrokerPeers {
     this.cluster = cluster;
     this.names = Map.copyOf(names);
     nodes = cluster.awaitTable(Tables.NODES);
+  }
+
+  /** Returns the highest disk latency, or nothing unless every peer serves and has caught up. */
+  public OptionalLong findMaxDiskLatencyMs() {
+    return Futures.collectAll(
+            names.keySet().stream()
+                .map(id -> callPeer(id, RepairProtocol.GET_DISK_LATENCY, "", LATENCY_TIMEOUT_MS))
+                .toList())
+        .exceptionally(_ -> List.of())
+        .join()
+        .stream()
+        .mapToLong(Long::longValue)
+        .max();
   }
 
   /** Returns the replies of the nodes that answer. */

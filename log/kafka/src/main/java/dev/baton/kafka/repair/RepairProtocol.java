@@ -20,6 +20,12 @@ public final class RepairProtocol {
   public static final RpcMethod<String, Boolean> VERIFY_LOG =
       RpcMethod.ofJson("kafka.verify", String.class, Boolean.class);
 
+  /**
+   * Returns the disk's latency in milliseconds. Fails unless the broker serves and has caught up.
+   */
+  public static final RpcMethod<String, Long> GET_DISK_LATENCY =
+      RpcMethod.ofJson("kafka.disk-latency", String.class, Long.class);
+
   static final RpcMethod<DescribeRequest, Description> DESCRIBE_LOGS =
       RpcMethod.ofJson("kafka.describe", DescribeRequest.class, Description.class);
 

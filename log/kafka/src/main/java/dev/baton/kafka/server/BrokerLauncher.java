@@ -136,6 +136,14 @@ final class BrokerLauncher {
     }
   }
 
+  /** Like {@link #stopKafka}, but transfers all leadership before it waits for the disk. */
+  void resignAndStopKafka() {
+    if (getPhase() instanceof Phase.Serving(_, KafkaLogs logs, _)) {
+      logs.server().beginShutdown();
+    }
+    stopKafka();
+  }
+
   /** Stops Kafka, and cancels a start that waits for other nodes. */
   void stopPermanently() {
     isClosed = true;
@@ -154,6 +162,10 @@ final class BrokerLauncher {
   boolean hasRepairableDamage() {
     return getPhase() instanceof Phase.Serving serving
         && serving.scrubber().hasRepairableDamage(peers, BrokerSettings.listVoterIds(settings));
+  }
+
+  BrokerPeers getPeers() {
+    return peers;
   }
 
   Phase getPhase() {

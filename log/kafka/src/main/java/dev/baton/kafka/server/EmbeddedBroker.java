@@ -8,6 +8,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerStartup;
 import dev.baton.kafka.metadata.TopicLayout;
 import dev.baton.kafka.repair.BrokerDirectory;
+import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.kafka.repair.RepairService.Phase;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,22 +27,31 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An unmodified Kafka broker, and on three nodes a KRaft controller, in this process. Damage that
- * is found while they run is repaired by restarting them.
+ * is found while they run is repaired by restarting them. They stop while their disk is much slower
+ * than the peers'.
  */
 public final class EmbeddedBroker implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBroker.class);
   private static final long INTERVAL_MS = 200;
   private static final long COUNTER_INTERVAL_MS = 1_000;
+  private static final long DISK_TRIAL_INTERVAL_MS = 15_000;
 
   private final BrokerDirectory disk;
   private final DiskCounter counter;
   private final BrokerLauncher launcher;
+  private final SlowDiskDetector slowDisk =
+      new SlowDiskDetector(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
 
   /** Whether the broker has been in sync since its last start. */
   private volatile boolean hasCaughtUp;
 
   private volatile boolean hasQuarantine;
+  private volatile Optional<String> slowDiskProblem = Optional.empty();
+
+  /** Confined to the repair task. */
+  private long nextDiskTrialNanos;
+
   private volatile Optional<String> checkpointFailure = Optional.empty();
 
   private EmbeddedBroker(LogServerSettings settings, NodeContext node) {
@@ -52,6 +64,14 @@ public final class EmbeddedBroker implements Service {
             node.dataDirectory(),
             TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings()).name());
     launcher = new BrokerLauncher(settings, node, counter, disk);
+    node.rpc()
+        .addMethod(
+            RepairProtocol.GET_DISK_LATENCY,
+            _ ->
+                hasCaughtUp && launcher.getPhase() instanceof Phase.Serving
+                    ? CompletableFuture.completedFuture(slowDisk.getLatencyMs())
+                    : CompletableFuture.failedFuture(
+                        new UnavailableException("the broker has stopped or is catching up")));
   }
 
   /** Blocks until the broker serves, which needs Baton's controllers and a majority of Kafka's. */
@@ -70,6 +90,10 @@ public final class EmbeddedBroker implements Service {
     launcher.stopPermanently();
   }
 
+  BrokerLauncher getLauncher() {
+    return launcher;
+  }
+
   private void startTasks() {
     BooleanSupplier isFenced = () -> counter.findFenceReason().isPresent();
     tasks.add(
@@ -82,7 +106,7 @@ public final class EmbeddedBroker implements Service {
 
   private void writeCheckpoint() {
     try {
-      launcher.writeCheckpoint();
+      slowDisk.measureWrite(launcher::writeCheckpoint);
       checkpointFailure = Optional.empty();
     } catch (UnavailableException e) {
       checkpointFailure = Optional.ofNullable(e.getMessage());
@@ -92,15 +116,19 @@ public final class EmbeddedBroker implements Service {
 
   private void advanceRepair() {
     disk.deleteOverrideFile();
-    if (launcher.hasRepairableDamage()) {
+    if (slowDiskProblem.isPresent()) {
+      // A slow broker is better than none once a peer is lost.
+      if (launcher.getPeers().findMaxDiskLatencyMs().isEmpty() || hasDiskRecovered()) {
+        slowDiskProblem = Optional.empty();
+        restartKafka();
+      }
+    } else if (hasCaughtUp && slowDisk.checkSlowness(launcher.getPeers()::findMaxDiskLatencyMs)) {
+      stopForSlowDisk();
+    } else if (launcher.hasRepairableDamage()) {
       LOG.warn("Restarting Kafka to repair its disk from the other log servers");
       hasCaughtUp = false;
       launcher.stopKafka();
-      try {
-        launcher.startKafka();
-      } catch (CancellationException e) {
-        LOG.info("The repair ends early: {}", e.getMessage());
-      }
+      restartKafka();
     } else if (!hasCaughtUp && launcher.listProblems().isEmpty()) {
       disk.deleteReplacedLogs();
       hasCaughtUp = true;
@@ -108,8 +136,43 @@ public final class EmbeddedBroker implements Service {
     hasQuarantine = Files.exists(disk.getQuarantineDirectory());
   }
 
+  private void stopForSlowDisk() {
+    String problem =
+        "the log server has stopped until its disk is fast again; a small write took %d ms"
+            .formatted(slowDisk.getLatencyMs());
+    LOG.warn("Stopping Kafka: {}", problem);
+    hasCaughtUp = false;
+    slowDiskProblem = Optional.of(problem);
+    launcher.resignAndStopKafka();
+    scheduleDiskTrial();
+  }
+
+  private boolean hasDiskRecovered() {
+    if (System.nanoTime() - nextDiskTrialNanos < 0) {
+      return false;
+    }
+    scheduleDiskTrial();
+    return slowDisk.passesTrial(disk.root());
+  }
+
+  private void scheduleDiskTrial() {
+    nextDiskTrialNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DISK_TRIAL_INTERVAL_MS);
+  }
+
+  private void restartKafka() {
+    try {
+      launcher.startKafka();
+    } catch (CancellationException e) {
+      LOG.info("The restart ends early: {}", e.getMessage());
+    }
+  }
+
   private List<String> listProblems() {
-    return counter.findFenceReason().map(List::of).orElseGet(launcher::listProblems);
+    return counter
+        .findFenceReason()
+        .or(() -> slowDiskProblem)
+        .map(List::of)
+        .orElseGet(launcher::listProblems);
   }
 
   private List<NodeCondition> listConditions() {

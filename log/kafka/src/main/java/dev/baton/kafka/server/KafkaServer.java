@@ -25,6 +25,7 @@ import org.apache.kafka.image.loader.LoaderManifest;
 import org.apache.kafka.image.publisher.MetadataPublisher;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.storage.Formatter;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
@@ -121,6 +122,15 @@ final class KafkaServer implements Service {
 
   Optional<LogManager> findLogManager() {
     return hasBrokerStarted ? Optional.of(broker.logManager()) : Optional.empty();
+  }
+
+  /** Starts to transfer the leadership of KRaft and of all partitions. Non-blocking. */
+  void beginShutdown() {
+    LeaderAndEpoch leader = raftManager.client().leaderAndEpoch();
+    if (leader.isLeader(broker.config().nodeId())) {
+      raftManager.client().resign(leader.epoch());
+    }
+    broker.lifecycleManager().beginControlledShutdown();
   }
 
   @Override

@@ -126,6 +126,10 @@ final class TestBrokers implements AutoCloseable {
     }
   }
 
+  BrokerLauncher getLauncher(int index) {
+    return ((EmbeddedBroker) running.get(index)).getLauncher();
+  }
+
   NodeHealth getHealth(int index) {
     return health.get(index);
   }
