@@ -158,7 +158,9 @@ def measure_alerts(cluster, start_load):
     start_thread(server.serve_forever)
     environment = cluster.create_environment(f"small-{time.time_ns()}")
     triggers = [
-        build_trigger([build_filter("=", index)], [f"http://127.0.0.1:{server.server_port}/{index}"])
+        build_trigger(
+            [build_filter("=", index)], [f"http://127.0.0.1:{server.server_port}/{index}"]
+        )
         for index in range(PROBE_COUNT)
     ]
     for path in cluster.create_rules(environment, "triggers", triggers):
