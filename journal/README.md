@@ -72,13 +72,13 @@ code of its time, so some names in it no longer exist.
 - [Fault runs on separate machines](fault-runs.md)
 - [Bugs found on separate machines](bugs-fault-runs.md)
 - [Review against the sources and the manual](source-review.md)
+- [The damage matrix](damage-matrix.md)
 - [A second review for data loss](data-loss-review.md)
 - [The independent check of the promises](final-check.md)
 
 ## Cost and scale
 
 - [The baseline](baseline.md)
-- [The damage matrix](damage-matrix.md)
 - [CPU that does not depend on the rate](fixed-costs.md)
 - [Reaching 2 million events/s](fleet.md)
 - [A fair conventional pipeline](peer-pipeline.md)
