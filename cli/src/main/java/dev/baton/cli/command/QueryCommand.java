@@ -30,7 +30,7 @@ public final class QueryCommand implements Callable<Integer> {
     @Option(
         names = "--trace",
         paramLabel = "ID",
-        description = "List the events of a trace instead.")
+        description = "Print a trace as a tree instead; --json has every field.")
     @Nullable String traceId;
 
     @Option(names = "--datasets", description = "List the datasets instead.")
@@ -55,7 +55,7 @@ public final class QueryCommand implements Callable<Integer> {
       AdminOutput.printReply(
           cluster,
           client.get("/1/traces/" + ApiClient.encodeSegment(listing.traceId)),
-          QueryCommand::printEvents);
+          QueryCommand::printTrace);
     } else if (listing.listsEvents) {
       AdminOutput.printReply(
           cluster,
@@ -85,6 +85,17 @@ public final class QueryCommand implements Callable<Integer> {
   private static void printEvents(JsonNode reply) {
     printUnknownNames(reply);
     reply.path("events").forEach(System.out::println);
+  }
+
+  private static void printTrace(JsonNode reply) {
+    List<JsonNode> events = reply.path("events").valueStream().toList();
+    TraceTree.formatLines(events)
+        .forEach(line -> System.out.println(replaceControlCharacters(line)));
+    if (events.isEmpty()) {
+      System.err.println("No stored event has this trace ID.");
+    } else if (reply.path("truncated").asBoolean()) {
+      System.err.println("Only the newest " + events.size() + " events are shown.");
+    }
   }
 
   private static void printResults(JsonNode reply) {
@@ -119,13 +130,17 @@ public final class QueryCommand implements Callable<Integer> {
     if (entry.has("time")) {
       row.set("time bucket", entry.get("time"));
     }
-    // Event text must not reach the terminal as control sequences.
     (entry.has("data") ? entry.get("data") : entry)
         .forEachEntry((name, value) ->
             row.put(
                 name,
-                (value.isContainerNode() ? value.toString() : value.asText("-"))
-                    .replaceAll("\\p{Cc}", "?")));
+                replaceControlCharacters(
+                    value.isContainerNode() ? value.toString() : value.asText("-"))));
     return row;
+  }
+
+  /** Event text must not reach the terminal as control sequences. */
+  private static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
   }
 }
