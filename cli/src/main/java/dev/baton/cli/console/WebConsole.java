@@ -9,7 +9,9 @@ import dev.baton.transport.http.HttpRouter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.regex.Pattern;
 
 /**
@@ -41,6 +43,15 @@ public final class WebConsole {
 
   private static void addRoutes(HttpRouter http, String pageName) {
     http.addRoute("GET", "/", _ -> loadResource(pageName));
+    // Query ranges follow the node's clock, because the browser's may be wrong.
+    http.addRoute(
+        "GET",
+        "/console/node/time",
+        _ -> HttpResponse.ofJson(200, Map.of("time_ms", System.currentTimeMillis())));
+    String libraryDirectory = findChartLibraryDirectory();
+    for (String name : List.of("uPlot.esm.js", "uPlot.min.css")) {
+      http.addRoute("GET", "/console/uplot/" + name, _ -> loadResource(libraryDirectory + name));
+    }
     http.addRoute(
         "GET",
         "/console/{name}",
@@ -54,9 +65,21 @@ public final class WebConsole {
         });
   }
 
+  /** Returns the resource directory of the uPlot WebJar, whose name contains its version. */
+  private static String findChartLibraryDirectory() {
+    String path = "/META-INF/maven/org.webjars.npm/uplot/pom.properties";
+    try (InputStream input = requireNonNull(WebConsole.class.getResourceAsStream(path))) {
+      Properties properties = new Properties();
+      properties.load(input);
+      return "/META-INF/resources/webjars/uplot/" + properties.getProperty("version") + "/dist/";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static HttpResponse loadResource(String name) {
     String contentType =
-        CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
+        CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1)) + "; charset=utf-8";
     try (InputStream input = requireNonNull(WebConsole.class.getResourceAsStream(name))) {
       return new HttpResponse(
           200,

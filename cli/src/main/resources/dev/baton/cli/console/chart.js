@@ -1,79 +1,126 @@
-import { formatTime } from "./format.js";
+// What line charts and heatmaps share: one uPlot for each container, with a time axis in Unix seconds.
+import { formatCompact, formatDateTime, formatTime } from "./format.js";
+import uPlot from "./uplot/uPlot.esm.js";
 
-/** The number of `color-N` classes in base.css. */
+/** The number of `--color-N` properties in base.css. */
 export const COLOR_COUNT = 8;
-const MARGIN = { top: 6, right: 4, bottom: 20, left: 50 };
-const DAY_MS = 86_400_000;
+const HOUR_SECONDS = 3600;
+const DAY_SECONDS = 86_400;
+const PARTIAL_FILL = "#8884";
+const chartsByContainer = new WeakMap();
 
-/** Draws a line for each of `series`, which are arrays of `[timeMs, value]`; null is a gap. */
-export function drawChart(container, series, { startMs, endMs, formatValue }) {
-  const right = container.clientWidth - MARGIN.right;
-  const bottom = container.clientHeight - MARGIN.bottom;
-  const values = series.flat().map(([, value]) => value ?? 0);
-  const minimum = 0 - roundUp(-Math.min(0, ...values));
-  const maximum = roundUp(Math.max(0, ...values)) || 1;
-  const scaleX = (timeMs) =>
-    MARGIN.left + ((timeMs - startMs) / (endMs - startMs)) * (right - MARGIN.left);
-  const scaleY = (value) =>
-    bottom - ((value - minimum) / (maximum - minimum)) * (bottom - MARGIN.top);
+export function getColor(index) {
+  return getComputedStyle(document.documentElement).getPropertyValue(`--color-${index}`);
+}
 
-  const svg = createSvgElement("svg", { role: "img", "aria-label": "Line chart" });
-  for (const value of [minimum, (minimum + maximum) / 2, maximum]) {
-    const y = scaleY(value);
-    svg.append(
-      createSvgElement("line", { x1: MARGIN.left, x2: right, y1: y, y2: y }),
-      createSvgElement(
-        "text",
-        { x: MARGIN.left - 6, y: y + 4, "text-anchor": "end" },
-        formatValue(value),
-      ),
-    );
+/** Returns the `model` that `container` shows, if any. */
+export function getChartModel(container) {
+  return chartsByContainer.get(container)?.model;
+}
+
+/**
+ * Shows `model`: `{layoutKey, data, timeRange}`, and optionally `formatTick`, `partialRanges` to
+ * shade, and `onZoom(startTime, endTime)`. `options` for uPlot apply only when `layoutKey` changes,
+ * so the cursor and the hidden series survive a refresh.
+ */
+export function drawChart(container, model, options) {
+  if (getChartModel(container)?.layoutKey !== model.layoutKey) {
+    removeChart(container);
+    createChart(container, model, options);
   }
-  for (const [timeMs, anchor] of [
-    [startMs, "start"],
-    [endMs, "end"],
-  ]) {
-    const label =
-      endMs - startMs > DAY_MS / 2 ? new Date(timeMs).toLocaleString() : formatTime(timeMs);
-    svg.append(
-      createSvgElement("text", { x: scaleX(timeMs), y: bottom + 17, "text-anchor": anchor }, label),
-    );
-  }
-  svg.append(
-    ...series.map((points, index) =>
-      createSvgElement("path", { class: `color-${index}`, d: buildPath(points, scaleX, scaleY) }),
-    ),
+  const chart = chartsByContainer.get(container);
+  chart.model = model;
+  chart.plot.setData(model.data);
+}
+
+export function removeChart(container) {
+  const chart = chartsByContainer.get(container);
+  chart?.observer.disconnect();
+  chart?.plot.destroy();
+  chartsByContainer.delete(container);
+}
+
+function createChart(container, model, { series, valueScale, drawCells }) {
+  const chart = { model };
+  chartsByContainer.set(container, chart);
+  const style = getComputedStyle(container);
+  const getSize = () => ({
+    width: container.clientWidth,
+    height: Number(style.getPropertyValue("--plot-height")),
+  });
+  const axis = {
+    stroke: () => style.color,
+    font: "11px system-ui",
+    grid: { stroke: () => style.borderColor, width: 1 },
+    ticks: { show: false },
+  };
+  chart.plot = new uPlot(
+    {
+      ...getSize(),
+      series: [
+        { label: "Time", value: (_, time) => formatCursorTime(time, chart.model) },
+        ...series,
+      ],
+      scales: { x: { range: () => chart.model.timeRange }, y: valueScale },
+      axes: [
+        { ...axis, size: 24, space: 80, values: formatTimeTicks },
+        {
+          ...axis,
+          size: 52,
+          space: 24,
+          values: (_, ticks) =>
+            ticks.map((tick) => (tick === null ? "" : (model.formatTick ?? formatCompact)(tick))),
+        },
+      ],
+      cursor: { y: Boolean(drawCells), drag: { x: Boolean(model.onZoom), setScale: false } },
+      hooks: {
+        drawAxes: [(plot) => drawCells?.(plot, chart.model)],
+        draw: [(plot) => shadeRanges(plot, chart.model.partialRanges ?? [])],
+        setSelect: [(plot) => zoomToSelection(plot, chart.model)],
+      },
+    },
+    model.data,
+    container,
   );
-  container.replaceChildren(svg);
+  chart.observer = new ResizeObserver(() => {
+    if (container.clientWidth > 0 && container.clientWidth !== chart.plot.width) {
+      // Resizing within the callback would notify this observer again in the same frame.
+      requestAnimationFrame(() => chart.plot.setSize(getSize()));
+    }
+  });
+  chart.observer.observe(container);
 }
 
-function buildPath(points, scaleX, scaleY) {
-  return points
-    .map(([timeMs, value], index) => {
-      if (value === null) {
-        return "";
-      }
-      const point = `${scaleX(timeMs)},${scaleY(value)}`;
-      // A segment of length 0 draws an isolated point as a dot.
-      return index === 0 || points[index - 1][1] === null ? `M${point}h0` : `L${point}`;
-    })
-    .join("");
-}
-
-/** Rounds a non-negative `value` up to a round axis limit. */
-function roundUp(value) {
-  const magnitude = 10 ** Math.floor(Math.log10(value));
-  return (
-    [1, 2, 3, 4, 6, 8, 10].map((factor) => factor * magnitude).find((limit) => limit >= value) ??
-    value
-  );
-}
-
-function createSvgElement(tagName, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
-  for (const [name, value] of Object.entries(attributes)) {
-    element.setAttribute(name, value);
+function shadeRanges(plot, ranges) {
+  plot.ctx.save();
+  plot.ctx.fillStyle = PARTIAL_FILL;
+  for (const range of ranges) {
+    const [left, right] = range.map((time) => plot.valToPos(time, "x", true));
+    plot.ctx.fillRect(left, plot.bbox.top, right - left, plot.bbox.height);
   }
-  element.append(...children);
-  return element;
+  plot.ctx.restore();
+}
+
+function zoomToSelection(plot, { onZoom }) {
+  const { left, width } = plot.select;
+  if (width > 0) {
+    plot.setSelect({ width: 0, height: 0 }, false);
+    onZoom?.(Math.floor(plot.posToVal(left, "x")), Math.ceil(plot.posToVal(left + width, "x")));
+  }
+}
+
+function formatCursorTime(time, { timeRange: [startTime, endTime] }) {
+  if (time === null) {
+    return "–";
+  }
+  return (endTime - startTime > HOUR_SECONDS ? formatDateTime : formatTime)(time * 1000);
+}
+
+function formatTimeTicks(_plot, times, _axisIndex, _space, stepSeconds) {
+  let template = stepSeconds < 60 ? "{HH}:{mm}:{ss}" : "{HH}:{mm}";
+  if (stepSeconds >= HOUR_SECONDS) {
+    template = stepSeconds < DAY_SECONDS ? "{WWW} {HH}:{mm}" : "{MMM} {D}";
+  }
+  const formatDate = uPlot.fmtDate(template);
+  return times.map((time) => formatDate(new Date(time * 1000)));
 }

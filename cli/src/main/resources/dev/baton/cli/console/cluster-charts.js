@@ -1,12 +1,15 @@
 // Charts of the statuses that this page has received. Prometheus keeps the longer history.
-import { drawChart } from "./chart.js";
 import { createElement, getElement } from "./dom.js";
 import { formatCompact, formatDuration } from "./format.js";
+import { drawLines } from "./line-chart.js";
+import { hasAllWriters } from "./partition-map.js";
 
-const MIN_WINDOW_MS = 30_000;
-const MAX_WINDOW_MS = 300_000;
+const MIN_WINDOW_SECONDS = 30;
+const MAX_WINDOW_SECONDS = 300;
+const RATE_WINDOW_MS = 10_000;
+let rateSamples = [];
 const charts = [
-  createChart("Events per second", formatCompact, (status) => status.events_per_second),
+  createChart("Events/s (10 s mean)", formatCompact, computeMeanRate),
   createChart("Slowest ack", formatDuration, (status) =>
     findMaximum(status.partitions, "ack_latency_ms"),
   ),
@@ -14,22 +17,41 @@ const charts = [
     findMaximum(status.partitions, "staleness_ms"),
   ),
   createChart("Consumer lag (events)", formatCompact, (status) =>
-    findMaximum(status.consumers, "lag_event_count"),
+    hasAllWriters(status) ? findMaximum(status.consumers, "lag_event_count") : null,
   ),
 ];
 
+/** Appends a point to each chart. An unknown value, or an absent `status`, is a gap. */
 export function renderCharts(status) {
-  const endMs = Date.now();
+  const endTime = Date.now() / 1000;
   for (const chart of charts) {
-    const value = chart.getValue(status);
+    const value = status ? chart.getValue(status) : null;
     chart.points = [
-      ...chart.points.filter(([timeMs]) => timeMs >= endMs - MAX_WINDOW_MS),
-      [endMs, value],
+      ...chart.points.filter(({ time }) => time >= endTime - MAX_WINDOW_SECONDS && time < endTime),
+      { time: endTime, value },
     ];
-    chart.figure.textContent = chart.formatValue(value);
-    const startMs = Math.min(chart.points[0][0], endMs - MIN_WINDOW_MS);
-    drawChart(chart.container, [chart.points], { startMs, endMs, formatValue: chart.formatValue });
+    chart.figure.textContent = value === null ? "unknown" : chart.formatValue(value);
+    drawLines(chart.container, {
+      times: chart.points.map((point) => point.time),
+      lines: [{ key: "value", label: "Value", values: chart.points.map((point) => point.value) }],
+      timeRange: [Math.min(chart.points[0].time, endTime - MIN_WINDOW_SECONDS), endTime],
+      formatValue: chart.formatValue,
+      formatTick: chart.formatValue,
+    });
   }
+}
+
+/** A status has the rate of one second, which varies widely with senders that batch. */
+function computeMeanRate(status) {
+  if (!hasAllWriters(status)) {
+    return null;
+  }
+  const nowMs = performance.now();
+  rateSamples = [
+    ...rateSamples.filter(({ timeMs }) => timeMs > nowMs - RATE_WINDOW_MS),
+    { timeMs: nowMs, rate: status.events_per_second },
+  ];
+  return rateSamples.reduce((sum, { rate }) => sum + rate, 0) / rateSamples.length;
 }
 
 function createChart(title, formatValue, getValue) {
@@ -39,13 +61,15 @@ function createChart(title, formatValue, getValue) {
     createElement(
       "section",
       { className: "card span-3" },
-      createElement("h2", {}, title, figure),
+      createElement("h2", {}, createElement("span", { className: "truncated" }, title), figure),
       container,
     ),
   );
   return { figure, container, formatValue, getValue, points: [] };
 }
 
+/** Returns null if any of `objects` lacks `field`, because that one may have the maximum. */
 function findMaximum(objects, field) {
-  return Math.max(0, ...objects.map((object) => object[field] ?? 0));
+  const maximum = Math.max(0, ...objects.map((object) => object[field] ?? Number.NaN));
+  return Number.isNaN(maximum) ? null : maximum;
 }

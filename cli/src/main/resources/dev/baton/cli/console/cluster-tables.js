@@ -1,102 +1,30 @@
-import {
-  createBadge,
-  createElement,
-  createTable,
-  getElement,
-  setBadge,
-  setChildren,
-} from "./dom.js";
+// The read-only tables of the operator's view.
+import { createBadge, createElement, createTable, setChildren } from "./dom.js";
 import { formatDuration, formatNumber, formatState } from "./format.js";
-import { callApi } from "./session.js";
-import { OUTCOME_TONES } from "./switch-panel.js";
+import { getPartitionName, hasAllWriters, listPartitions } from "./partition-map.js";
 
-const MAX_AUDIT_ROW_COUNT = 1000;
-const NODE_TONES = { ready: "good", down: "bad" };
+const NODE_TONES = { ready: "good", down: "bad", draining: "active", drained: "neutral" };
+const CONDITION_TONES = { damage: "bad", repair: "active" };
 
 export function renderTables(status) {
-  renderLogClusters(status.log_clusters);
   renderNodes(status.nodes);
-  renderConsumers(status.consumers);
-  renderAuditSummary(status.audit);
+  renderConditions(status.nodes);
+  renderEvacuations(status);
+  renderEnvironments(status);
+  renderConsumers(status);
 }
 
-export function initializeAudit() {
-  getElement("audit").ontoggle = maybeLoadAudit;
-}
-
-function renderLogClusters(clusters) {
-  setChildren(
-    "log-clusters",
-    createTable(clusters, [
-      { title: "Name", getCell: (cluster) => cluster.name },
-      { title: "Engine", getCell: (cluster) => cluster.engine },
-      { title: "Health", getCell: createHealthBadge },
-      {
-        title: "Partitions",
-        isNumeric: true,
-        getCell: (cluster) => formatNumber(cluster.partition_count),
-      },
-      {
-        title: "Evacuated",
-        isNumeric: true,
-        getCell: (cluster) => formatNumber(cluster.evacuated_count),
-      },
-      { title: "", isNumeric: true, getCell: createRetireButton },
-    ]),
+function createNodeBadge({ name, state, conditions }) {
+  const labels = new Set([state, ...conditions.map((condition) => condition.kind)]);
+  labels.delete("ready");
+  return createBadge(
+    labels.size === 0 ? name : `${name}: ${[...labels].map(formatState).join(", ")}`,
+    state === "ready" && labels.size > 0 ? "warning" : (NODE_TONES[state] ?? "warning"),
   );
-}
-
-function createHealthBadge({ retired, checks }) {
-  if (retired || checks.length === 0) {
-    return createBadge(retired ? "retired" : "unknown", "neutral");
-  }
-  const worst =
-    checks.find((check) => check.outcome === "failed") ??
-    checks.find((check) => check.outcome === "warning");
-  if (!worst) {
-    return createBadge("healthy", "good");
-  }
-  return Object.assign(
-    createBadge(`${worst.outcome}: ${worst.name}`, OUTCOME_TONES[worst.outcome]),
-    { title: `${worst.detail}\n${worst.remedy}` },
-  );
-}
-
-function createRetireButton(cluster) {
-  return createElement(
-    "button",
-    {
-      id: `retire-cluster-${cluster.name}`,
-      type: "button",
-      className: "danger",
-      disabled: cluster.retired || cluster.partition_count > 0,
-      onclick: () => retireCluster(cluster.name),
-    },
-    "Retire",
-  );
-}
-
-async function retireCluster(name) {
-  if (
-    !confirm(`Retire ${name}? Its segments are deleted, and no switch can be rolled back to it.`)
-  ) {
-    return;
-  }
-  getElement("retire-error").textContent = "";
-  try {
-    await callApi("POST", `/admin/log-clusters/${encodeURIComponent(name)}/retire`);
-  } catch (error) {
-    getElement("retire-error").textContent = error.message;
-  }
 }
 
 function renderNodes(nodes) {
   const zones = [...new Set(nodes.map((node) => node.zone))].sort();
-  const createNodeBadge = ({ name, state }) =>
-    createBadge(
-      state === "ready" ? name : `${name}: ${formatState(state)}`,
-      NODE_TONES[state] ?? "warning",
-    );
   setChildren(
     "nodes",
     createTable(zones, [
@@ -114,11 +42,69 @@ function renderNodes(nodes) {
   );
 }
 
-function renderConsumers(consumers) {
+function renderConditions(nodes) {
+  const rows = nodes.flatMap(({ name, problems, conditions }) => [
+    ...problems.map((message) => ({ name, kind: "not_ready", message })),
+    ...conditions.map((condition) => ({ name, ...condition })),
+  ]);
+  setChildren(
+    "conditions",
+    createTable(rows, [
+      { title: "Node", getCell: (row) => row.name },
+      {
+        title: "Condition",
+        getCell: ({ kind }) => createBadge(formatState(kind), CONDITION_TONES[kind] ?? "warning"),
+      },
+      { title: "Detail", getCell: (row) => row.message },
+    ]),
+  );
+}
+
+function renderEvacuations(status) {
+  const rows = listPartitions(status).filter((partition) => partition.evacuated_from);
+  setChildren(
+    "evacuations",
+    createTable(rows, [
+      { title: "Partition", getCell: (row) => getPartitionName(status, row) },
+      { title: "Move", getCell: (row) => `${row.evacuated_from} → ${row.log_cluster}` },
+      { title: "Reason", getCell: (row) => row.evacuation_reason },
+    ]),
+  );
+}
+
+function renderEnvironments(status) {
+  setChildren(
+    "environments",
+    createTable(
+      status.busiest_environments,
+      [
+        { title: "Environment", getCell: (row) => row.name },
+        {
+          title: "Events in the last second",
+          isNumeric: true,
+          getCell: (row) => formatNumber(row.events_per_second),
+        },
+        { title: "Partitions", isNumeric: true, getCell: (row) => row.write_partition_count },
+      ],
+      hasAllWriters(status) ? "No events in the last second" : "Unknown: a partition has no writer",
+    ),
+  );
+}
+
+function renderConsumers(status) {
+  const describeLag = ({ lag_event_count }) =>
+    hasAllWriters(status) ? formatNumber(lag_event_count) : "unknown";
+  const createName = ({ id, waiting_for }) =>
+    createElement(
+      "span",
+      {},
+      `${id} `,
+      ...Object.keys(waiting_for).map((name) => createBadge(`waiting for ${name}`, "bad")),
+    );
   setChildren(
     "consumers",
-    createTable(consumers, [
-      { title: "Consumer", getCell: (consumer) => consumer.id },
+    createTable(status.consumers, [
+      { title: "Consumer", getCell: createName },
       {
         title: "Partitions",
         isNumeric: true,
@@ -127,73 +113,12 @@ function renderConsumers(consumers) {
       {
         title: "Lag (events)",
         isNumeric: true,
-        getCell: (consumer) => formatNumber(consumer.lag_event_count),
+        getCell: describeLag,
       },
       {
         title: "Staleness",
         isNumeric: true,
         getCell: (consumer) => formatDuration(consumer.staleness_ms),
-      },
-    ]),
-  );
-}
-
-function renderAuditSummary(audit) {
-  const isConsistent = audit.mismatch_count === 0;
-  setBadge(
-    "audit-result",
-    isConsistent ? "consistent" : "inconsistent",
-    isConsistent ? "good" : "bad",
-  );
-  const summary = `${audit.handoff_count} epoch boundaries, ${audit.pending_count} pending, ${audit.mismatch_count} mismatched`;
-  if (getElement("audit-summary").textContent !== summary) {
-    getElement("audit-summary").textContent = summary;
-    maybeLoadAudit();
-  }
-}
-
-async function maybeLoadAudit() {
-  if (!getElement("audit").open) {
-    return;
-  }
-  try {
-    renderHandoffs((await callApi("GET", "/admin/audit")).handoffs);
-  } catch (error) {
-    setChildren("audit-handoffs", createElement("p", { className: "notice bad" }, error.message));
-  }
-}
-
-function renderHandoffs(handoffs) {
-  const listConsumers = (handoff, state) =>
-    handoff.consumers.filter((result) => result.state === state).map((result) => result.consumer);
-  const compareCounts = (first, second, state) =>
-    listConsumers(second, state).length - listConsumers(first, state).length;
-  const rows = handoffs
-    .toSorted(
-      (first, second) =>
-        compareCounts(first, second, "mismatched") || compareCounts(first, second, "pending"),
-    )
-    .slice(0, MAX_AUDIT_ROW_COUNT);
-  setChildren(
-    "audit-handoffs",
-    createTable(rows, [
-      { title: "Partition", getCell: (handoff) => handoff.partition },
-      {
-        title: "Epochs",
-        getCell: (handoff) =>
-          `${handoff.source} ${handoff.epoch} → ${handoff.target} ${handoff.next_epoch}`,
-      },
-      { title: "Ending", getCell: (handoff) => handoff.ending ?? "sealed" },
-      { title: "Sequence", isNumeric: true, getCell: (handoff) => formatNumber(handoff.sequence) },
-      {
-        title: "Matched",
-        isNumeric: true,
-        getCell: (handoff) => listConsumers(handoff, "matched").length,
-      },
-      { title: "Pending", getCell: (handoff) => listConsumers(handoff, "pending").join(", ") },
-      {
-        title: "Mismatched",
-        getCell: (handoff) => listConsumers(handoff, "mismatched").join(", "),
       },
     ]),
   );

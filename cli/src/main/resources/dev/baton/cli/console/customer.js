@@ -1,58 +1,44 @@
-// The entry point of the customer's view.
-import { getElement, setBadge } from "./dom.js";
-import { formatDuration } from "./format.js";
-import { initializeQueryForm, loadSuggestions, readQueryForm } from "./query-form.js";
-import { renderAnswer, renderEvents } from "./query-results.js";
-import { refreshRules } from "./rule-tables.js";
-import { callApi, pollWhileVisible, signIn } from "./session.js";
+// The entry point of the customer's view. The address selects what it shows.
+import { readAddress } from "./address.js";
+import { showDashboard } from "./dashboard-view.js";
+import { getElement, setChildren } from "./dom.js";
+import { showQuery } from "./query-view.js";
+import { signIn } from "./session.js";
+import { watchSuggestions } from "./suggestions.js";
+import { showTrace } from "./trace-view.js";
 
-const REFRESH_INTERVAL_MS = 2000;
-const RECENT_EVENT_COUNT = 20;
-let activeQuery;
+const VIEWS = { query: showQuery, trace: showTrace, dashboard: showDashboard };
+let viewLifetime;
 
-async function refreshAnswer() {
-  const query = activeQuery;
-  const { dataset, specification } = query;
+function showAddressedView() {
+  viewLifetime?.abort();
+  viewLifetime = new AbortController();
+  getElement("freshness").hidden = true;
+  getElement("address-error").textContent = "";
+  setChildren("notices");
   try {
-    const search = {
-      filters: specification.filters,
-      time_range: specification.time_range,
-      limit: RECENT_EVENT_COUNT,
-    };
-    const [answer, recent] = await Promise.all([
-      callApi("POST", `/1/query/${encodeURIComponent(dataset)}`, specification),
-      callApi("POST", `/1/search/${encodeURIComponent(dataset)}`, search),
-    ]);
-    if (query === activeQuery) {
-      getElement("query-error").textContent = "";
-      const stalenessMs = Math.max(...answer.coverage.map((entry) => entry.staleness_ms));
-      setBadge(
-        "freshness",
-        `Complete as of ${formatDuration(stalenessMs)} before the query`,
-        "good",
-      );
-      renderAnswer(specification, answer);
-      renderEvents(recent.events);
-    }
+    const { view, state } = readAddress(Object.keys(VIEWS));
+    selectView(view);
+    VIEWS[view](state, viewLifetime.signal);
   } catch (error) {
-    if (query === activeQuery) {
-      getElement("query-error").textContent = error.message;
-      setBadge("freshness", "Out of date", "bad");
-    }
+    console.warn(error);
+    viewLifetime.abort();
+    selectView(undefined);
+    getElement("address-error").textContent =
+      "This address is invalid. It may have been truncated when it was copied.";
   }
 }
 
-function submitQuery(event) {
-  event.preventDefault();
-  activeQuery = readQueryForm();
-  getElement("events").replaceChildren();
-  refreshAnswer();
-  loadSuggestions();
+function selectView(view) {
+  for (const element of document.querySelectorAll("[data-view]")) {
+    element.hidden = element.getAttribute("data-view") !== view;
+  }
 }
 
-await signIn("/1/datasets");
-initializeQueryForm();
-getElement("query-form").onsubmit = submitQuery;
-activeQuery = readQueryForm();
-pollWhileVisible(REFRESH_INTERVAL_MS, () => getElement("live").checked && refreshAnswer());
-pollWhileVisible(REFRESH_INTERVAL_MS, refreshRules);
+await signIn(
+  "/1/datasets?time_range=1",
+  "That key cannot query. It may be an ingest key, which only sends events, or it may have been revoked.",
+);
+addEventListener("hashchange", showAddressedView);
+showAddressedView();
+watchSuggestions();

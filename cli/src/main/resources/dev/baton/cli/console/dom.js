@@ -1,4 +1,7 @@
 // Builds DOM nodes. Strings always become text nodes, so data is never parsed as markup.
+import { formatTime } from "./format.js";
+
+const ACTION_ERROR_LIFETIME_MS = 30_000;
 
 export function getElement(id) {
   return document.getElementById(id);
@@ -61,14 +64,46 @@ export function createTable(rows, columns, emptyText = "None") {
   );
 }
 
-/** Replaces the children of an element only if they differ, which preserves focus and selection. */
+export function createLink(text, href) {
+  return createElement("a", { href }, text);
+}
+
+export function createButton(text, onclick, properties = {}) {
+  return createElement("button", { type: "button", onclick, ...properties }, text);
+}
+
+export function createNotice(text, tone) {
+  return createElement("p", { className: `notice ${tone}` }, text);
+}
+
+/** Shows why an action failed. Its cause may pass, so the message has a time and expires. */
+export function showActionError(id, message) {
+  const text = new Text(`At ${formatTime(Date.now())}: ${message}`);
+  getElement(id).replaceChildren(text);
+  setTimeout(() => text.remove(), ACTION_ERROR_LIFETIME_MS);
+}
+
+/**
+ * Replaces only the descendants that differ, which preserves focus and selection. An element with
+ * equal attributes keeps its old handlers, so those may depend only on what its attributes identify.
+ */
 export function setChildren(id, ...children) {
-  const current = getElement(id).childNodes;
-  if (
-    current.length !== children.length ||
-    children.some((child, index) => !child.isEqualNode(current[index]))
-  ) {
-    getElement(id).replaceChildren(...children);
+  patchChildren(getElement(id), children);
+}
+
+export function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (!current.cloneNode().isEqualNode(child.cloneNode())) {
+      current.replaceWith(child);
+    } else if (!current.isEqualNode(child)) {
+      patchChildren(current, [...child.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > children.length) {
+    parent.lastChild.remove();
   }
 }
 

@@ -1,4 +1,15 @@
 const MISSING = "–";
+const AMBIGUOUS_TEXT = /^(-?\d+(\.\d+)?(e[+-]?\d+)?|true|false|null|–| .*|.* |)$/;
+const dateTimeFormat = new Intl.DateTimeFormat("en-CA", {
+  year: "numeric",
+  month: "2-digit",
+  day: "2-digit",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  fractionalSecondDigits: 3,
+  hourCycle: "h23",
+});
 const numberFormat = new Intl.NumberFormat("en", {
   maximumFractionDigits: 2,
   maximumSignificantDigits: 3,
@@ -26,12 +37,16 @@ export function formatDuration(durationMs) {
     : `${formatCompact(durationMs / 1000)} s`;
 }
 
-/** Formats the value of an event's field, of any JSON type. */
+/** Formats a field of any JSON type. Text is quoted if it could be taken for another value. */
 export function formatField(value) {
   if (value === undefined || value === null) {
     return MISSING;
   }
-  return typeof value === "string" ? value : JSON.stringify(value);
+  return typeof value === "string" && !AMBIGUOUS_TEXT.test(value) ? value : JSON.stringify(value);
+}
+
+export function formatDateTime(time) {
+  return dateTimeFormat.format(new Date(time));
 }
 
 export function formatTime(time) {

@@ -1,39 +1,72 @@
 // The entry point of the operator's view.
+import { callApi } from "./api.js";
+import { initializeAudit, renderAuditSummary } from "./audit-panel.js";
 import { renderCharts } from "./cluster-charts.js";
-import { initializeAudit, renderTables } from "./cluster-tables.js";
-import { createElement, setBadge, setChildren } from "./dom.js";
+import { renderTables } from "./cluster-tables.js";
+import { createElement, createLink, getElement, setBadge, setChildren } from "./dom.js";
+import { formatTime } from "./format.js";
+import { renderLogClusters } from "./log-cluster-table.js";
 import { renderPartitionMap } from "./partition-map.js";
-import { callApi, pollWhileVisible, signIn } from "./session.js";
+import { startPolling } from "./polling.js";
+import { expirePreflight } from "./preflight-panel.js";
+import { signIn } from "./session.js";
 import { initializeSwitchPanel, renderSwitchPanel } from "./switch-panel.js";
 
 const REFRESH_INTERVAL_MS = 500;
+let otherControllers = [];
+let updateTimeMs;
 
-async function refreshStatus() {
-  try {
-    const status = await callApi("GET", "/admin/status");
-    setBadge(
-      "health",
-      status.healthy ? "Healthy" : "Needs attention",
-      status.healthy ? "good" : "warning",
-    );
-    renderProblems(status.problems);
-    renderSwitchPanel(status);
-    renderPartitionMap(status);
-    renderCharts(status);
-    renderTables(status);
-  } catch (error) {
-    setBadge("health", "Disconnected", "bad");
-    renderProblems([
-      `This page is out of date: ${error.message}. Any other controller serves it too.`,
-    ]);
-  }
+function renderStatus(status) {
+  updateTimeMs = Date.now();
+  otherControllers = status.nodes.filter(
+    ({ role, url }) => role === "controller" && url !== location.origin,
+  );
+  getElement("cluster").disabled = false;
+  setChildren("connection");
+  setBadge(
+    "health",
+    status.healthy ? "Healthy" : "Needs attention",
+    status.healthy ? "good" : "warning",
+  );
+  renderProblems(status.problems);
+  renderSwitchPanel(status);
+  expirePreflight(status);
+  renderPartitionMap(status);
+  renderCharts(status);
+  renderLogClusters(status);
+  renderTables(status);
+  renderAuditSummary(status.audit);
 }
 
 function renderProblems(problems) {
+  getElement("problem-box").hidden = problems.length === 0;
+  getElement("problem-count").textContent = `Problems (${problems.length})`;
   setChildren("problems", ...problems.map((problem) => createElement("li", {}, problem)));
 }
 
-await signIn("/admin/status");
+/** Dims the data, disables every control, and offers the other controllers. */
+function markStale(error) {
+  getElement("cluster").disabled = true;
+  setBadge("health", error ? "Disconnected" : "Out of date", "bad");
+  renderCharts();
+  const sentences = [
+    error?.message ?? "This controller has not answered yet.",
+    updateTimeMs ? `The data below is from ${formatTime(updateTimeMs)}.` : "",
+    otherControllers.length > 0 ? "Other controllers:" : "",
+  ];
+  setChildren(
+    "connection",
+    new Text(sentences.join(" ")),
+    ...otherControllers.map(({ url }) => createLink(url, url)),
+  );
+}
+
+await signIn("/admin/status", "That is not this cluster's admin token. It may have been changed.");
 initializeSwitchPanel();
 initializeAudit();
-pollWhileVisible(REFRESH_INTERVAL_MS, refreshStatus);
+startPolling({
+  intervalMs: REFRESH_INTERVAL_MS,
+  load: () => callApi("GET", "/admin/status"),
+  render: renderStatus,
+  markStale,
+});

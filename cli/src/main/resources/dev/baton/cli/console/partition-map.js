@@ -1,4 +1,4 @@
-// One cell per data partition: the color is its log cluster, and the pattern is its phase.
+// One cell per partition: the color is its log cluster, and the pattern is its phase.
 import { COLOR_COUNT } from "./chart.js";
 import { createElement, createLegendItem, getElement, setChildren } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
@@ -14,16 +14,36 @@ export function getClusterColor(status, name) {
   return `color-${status.log_clusters.findIndex((cluster) => cluster.name === name) % COLOR_COUNT}`;
 }
 
+export function listPartitions(status) {
+  return [...status.partitions, ...status.system_partitions];
+}
+
+/** Writers report the event rates and the ends of the log, from which each lag is measured. */
+export function hasAllWriters(status) {
+  return status.partitions.every((partition) => partition.phase !== "no_writer");
+}
+
+export function getPartitionName(status, { partition }) {
+  return partition < status.partition_count ? `${partition}` : `${partition} (system)`;
+}
+
+export function describePartitionCount(status, { name, partition_count }) {
+  const systemCount = status.system_partitions.filter((entry) => entry.log_cluster === name).length;
+  return systemCount > 0 ? `${partition_count} + ${systemCount} system` : `${partition_count}`;
+}
+
 export function renderPartitionMap(status) {
   const map = getElement("partition-map");
-  if (map.children.length !== status.partitions.length) {
+  const partitions = listPartitions(status);
+  if (map.children.length !== partitions.length) {
     map.style.setProperty("--column-count", status.partitions.length > 64 ? 32 : 16);
-    map.replaceChildren(...status.partitions.map((_, index) => createCell(index)));
+    map.replaceChildren(...partitions.map((_, index) => createCell(index)));
   }
-  status.partitions.forEach((partition, index) => {
+  partitions.forEach((partition, index) => {
+    const kind = index < status.partitions.length ? "partition" : "system-partition";
     Object.assign(map.children[index], {
-      className: `partition ${getClusterColor(status, partition.log_cluster)} phase-${partition.phase}`,
-      ariaLabel: describePartition(partition),
+      className: `${kind} ${getClusterColor(status, partition.log_cluster)} phase-${partition.phase}`,
+      ariaLabel: describePartition(status, partition),
     });
   });
   selectCell(selectedIndex);
@@ -33,13 +53,14 @@ export function renderPartitionMap(status) {
       .filter((cluster) => !cluster.retired)
       .map((cluster) =>
         createLegendItem(
-          `${cluster.name} (${cluster.partition_count})`,
+          `${cluster.name} (${describePartitionCount(status, cluster)})`,
           getClusterColor(status, cluster.name),
         ),
       ),
     ...Object.entries(PHASE_LABELS).map(([phase, label]) =>
       createLegendItem(label, `phase-${phase}`),
     ),
+    createLegendItem("system", "round"),
   );
 }
 
@@ -57,9 +78,9 @@ function selectCell(index) {
     getElement("partition-map").children[index]?.ariaLabel;
 }
 
-function describePartition(partition) {
+function describePartition(status, partition) {
   return [
-    `Partition ${partition.partition}`,
+    `Partition ${getPartitionName(status, partition)}`,
     `epoch ${partition.epoch} on ${partition.log_cluster}`,
     ...(partition.evacuated_from
       ? [`evacuated from ${partition.evacuated_from}: ${partition.evacuation_reason}`]

@@ -1,140 +1,73 @@
 // The query builder.
-import { createElement, getElement, setOptions } from "./dom.js";
-import { callApi, parseJson } from "./session.js";
+import { openView } from "./address.js";
+import { getElement } from "./dom.js";
+import { createGroupField, createSelectField, watchSelection } from "./form-fields.js";
+import { formatDateTime } from "./format.js";
+import { formatDataset } from "./query.js";
+import {
+  createBreakdownsField,
+  createCalculationFields,
+  createFiltersField,
+  NUMERIC_CALCULATIONS,
+} from "./query-fields.js";
+import { listDatasets } from "./suggestions.js";
 
-const ALL_DATASETS = "__all__";
-const BUCKET_COUNT = 60;
-const GROUP_LIMIT = 50;
-const CALCULATIONS = [
-  "COUNT",
-  "COUNT_DISTINCT",
-  "SUM",
-  "AVG",
-  "MIN",
-  "MAX",
-  "P50",
-  "P90",
-  "P95",
-  "P99",
-  "P999",
-];
-const FILTER_OPERATORS = [
-  "=",
-  "!=",
-  ">",
-  ">=",
-  "<",
-  "<=",
-  "starts-with",
-  "does-not-start-with",
-  "ends-with",
-  "does-not-end-with",
-  "contains",
-  "does-not-contain",
-  "exists",
-  "does-not-exist",
-  "in",
-  "not-in",
-];
+const CUSTOM_RANGE = "custom";
+const RANGE_LABELS = {
+  60: "Last minute",
+  300: "Last 5 minutes",
+  900: "Last 15 minutes",
+  7200: "Last 2 hours",
+  86400: "Last 24 hours",
+  604800: "Last 7 days",
+};
+/** The form is not rebuilt for its own submission, which would drop the keyboard focus. */
+let isSubmitting = false;
 
-export function initializeQueryForm() {
-  setOptions("calculation", CALCULATIONS);
-  setDatasets([]);
-  const updateColumnInput = () => {
-    getElement("calculation-column").disabled = getElement("calculation").value === "COUNT";
-  };
-  updateColumnInput();
-  getElement("calculation").onchange = updateColumnInput;
-  getElement("dataset").onchange = loadSuggestions;
-  getElement("add-filter").onclick = addFilterRow;
-  loadSuggestions();
-}
-
-/** Loads the datasets, and the field names of the selected one. */
-export async function loadSuggestions() {
-  try {
-    setDatasets((await callApi("GET", "/1/datasets")).datasets.map((dataset) => dataset.name));
-    const { columns } = await callApi(
-      "GET",
-      `/1/columns/${encodeURIComponent(getElement("dataset").value)}`,
-    );
-    setOptions(
-      "columns",
-      columns.map((column) => column.key_name),
-    );
-  } catch (error) {
-    getElement("query-error").textContent = error.message;
+export function renderQueryForm(query) {
+  if (isSubmitting) {
+    return;
   }
-}
-
-export function readQueryForm() {
-  const op = getElement("calculation").value;
-  const timeRange = Number(getElement("time-range").value);
-  const specification = {
-    calculations: [
-      op === "COUNT" ? { op } : { op, column: getElement("calculation-column").value.trim() },
-    ],
-    filters: [...getElement("filters").children].map(readFilterRow),
-    breakdowns: splitList(getElement("breakdowns").value),
-    time_range: timeRange,
-    granularity: timeRange / BUCKET_COUNT,
-    limit: GROUP_LIMIT,
-  };
-  return { dataset: getElement("dataset").value, specification };
-}
-
-function setDatasets(names) {
-  setOptions("dataset", [ALL_DATASETS, ...names], (name) =>
-    name === ALL_DATASETS ? "All datasets" : name,
+  const calculation = createCalculationFields(query, [
+    ...NUMERIC_CALCULATIONS,
+    "RATE_SUM",
+    "HEATMAP",
+  ]);
+  const breakdowns = createBreakdownsField(query.breakdowns);
+  watchSelection(calculation.op, (op) => {
+    breakdowns.control.disabled = op === "HEATMAP";
+  });
+  const fields = createGroupField(
+    {},
+    {
+      dataset: createSelectField("Dataset", query.dataset, listDatasets(), {
+        id: "dataset",
+        getLabel: formatDataset,
+      }),
+      ...calculation,
+      breakdowns,
+      range: createRangeField(query),
+      filters: createFiltersField("Where", query.filters),
+    },
   );
+  getElement("query-fields").replaceChildren(fields.element);
+  getElement("query-form").onsubmit = (event) => {
+    event.preventDefault();
+    const { range, ...values } = fields.readValue();
+    const { time_range, end_time } = range === CUSTOM_RANGE ? query : { time_range: Number(range) };
+    isSubmitting = true;
+    openView("query", { ...values, time_range, end_time });
+    isSubmitting = false;
+  };
 }
 
-function addFilterRow() {
-  const column = createElement("input", { required: true });
-  column.setAttribute("list", "columns");
-  const value = createElement("input", { placeholder: 'Text, 42, true, or "42" for a string' });
-  const operator = createElement("select", {}, ...FILTER_OPERATORS.map((name) => new Option(name)));
-  operator.onchange = () => {
-    value.disabled = operator.value.includes("exist");
-  };
-  const row = createElement(
-    "div",
-    { className: "row" },
-    createElement("label", {}, "Where field", column),
-    createElement("label", {}, "Operator", operator),
-    createElement("label", {}, "Value", value),
-    createElement("button", { type: "button", onclick: () => row.remove() }, "Remove"),
+function createRangeField({ time_range, end_time }) {
+  const isPreset = end_time === undefined && time_range in RANGE_LABELS;
+  const customLabel = `${time_range} s until ${end_time === undefined ? "now" : formatDateTime(end_time * 1000)}`;
+  return createSelectField(
+    "Time range",
+    isPreset ? String(time_range) : CUSTOM_RANGE,
+    Object.keys(RANGE_LABELS),
+    { getLabel: (range) => RANGE_LABELS[range] ?? customLabel },
   );
-  getElement("filters").append(row);
-  column.focus();
-}
-
-function readFilterRow(row) {
-  const [column, operator, value] = row.querySelectorAll("input, select");
-  return {
-    column: column.value.trim(),
-    op: operator.value,
-    value: value.disabled ? undefined : parseOperand(operator.value, value.value),
-  };
-}
-
-function parseOperand(operator, text) {
-  if (operator === "in" || operator === "not-in") {
-    return splitList(text).map(parseLiteral);
-  }
-  return /with|contain/.test(operator) ? text : parseLiteral(text);
-}
-
-/** Reads a JSON number, boolean or quoted string as such, and anything else as a string. */
-function parseLiteral(text) {
-  return /^\s*(-?(0|[1-9]\d*)(\.\d+)?|true|false|"[^"\\]*")\s*$/.test(text)
-    ? parseJson(text)
-    : text;
-}
-
-function splitList(text) {
-  return text
-    .split(",")
-    .map((item) => item.trim())
-    .filter(Boolean);
 }

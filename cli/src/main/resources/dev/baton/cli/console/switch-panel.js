@@ -1,9 +1,9 @@
-import { createBadge, createTable, getElement, setBadge, setChildren, setOptions } from "./dom.js";
+import { callApi } from "./api.js";
+import { getElement, setBadge, setOptions, showActionError } from "./dom.js";
 import { formatState } from "./format.js";
-import { getClusterColor } from "./partition-map.js";
-import { callApi } from "./session.js";
+import { getClusterColor, listPartitions } from "./partition-map.js";
+import { renderPreflight } from "./preflight-panel.js";
 
-export const OUTCOME_TONES = { passed: "good", warning: "warning", failed: "bad" };
 const STATE_TONES = {
   running: "active",
   rolling_back: "active",
@@ -16,13 +16,17 @@ const ACTIONS = {
   pause: {
     isAllowed: (view) => !view.finished_at && view.goal !== "abort" && view.pause !== "operator",
   },
-  resume: { isAllowed: (view) => view.pause !== "none" },
+  resume: { isAllowed: (view) => isResumable(view) && view.pause !== "automatic" },
+  force: {
+    isAllowed: isResumable,
+    confirmation: "Resume, and ignore the health gates for the rest of this switch?",
+  },
   abort: {
     isAllowed: (view) => !view.finished_at && view.goal !== "abort",
     confirmation: "Abort the switch? Moved partitions stay on the target.",
   },
   rollback: {
-    isAllowed: (view) => view.goal !== "roll_back",
+    isAllowed: (view, retiredSources) => view.goal !== "roll_back" && retiredSources.length === 0,
     confirmation: "Return every moved partition to its source?",
   },
 };
@@ -41,7 +45,7 @@ export function initializeSwitchPanel() {
 
 export function renderSwitchPanel(status) {
   const view = status.current_switch;
-  const partitions = [...status.partitions, ...status.system_partitions];
+  const partitions = listPartitions(status);
   const targets = status.log_clusters.filter(
     ({ name, retired }) =>
       !retired && partitions.some((partition) => partition.log_cluster !== name),
@@ -55,6 +59,9 @@ export function renderSwitchPanel(status) {
   if (!view) {
     return;
   }
+  if (switchId !== view.id && targets.some((cluster) => cluster.name === view.target)) {
+    getElement("target").value = view.target;
+  }
   switchId = view.id;
   setBadge("switch-state", formatState(view.state), STATE_TONES[view.state]);
   getElement("switch-count").textContent = `${view.moved_count} / ${view.total_count}`;
@@ -66,9 +73,27 @@ export function renderSwitchPanel(status) {
     value: view.moved_count,
     className: getClusterColor(status, view.target),
   });
+  renderActions(view, status.log_clusters);
+}
+
+function renderActions(view, logClusters) {
+  const retiredSources = view.sources.filter((name) =>
+    logClusters.some((cluster) => cluster.name === name && cluster.retired),
+  );
   for (const [action, { isAllowed }] of Object.entries(ACTIONS)) {
-    getElement(action).disabled = !isAllowed(view);
+    getElement(action).disabled = !isAllowed(view, retiredSources);
   }
+  let hint = "";
+  if (view.pause === "automatic") {
+    hint = "It resumes by itself once the cause is gone. Force resumes it now.";
+  } else if (retiredSources.length > 0) {
+    hint = `No rollback is possible: ${retiredSources.join(", ")} is retired.`;
+  }
+  getElement("switch-hint").textContent = hint;
+}
+
+function isResumable(view) {
+  return view.pause !== "none" && view.goal !== "abort";
 }
 
 async function submitForm(event) {
@@ -92,28 +117,7 @@ async function sendRequest(path, body) {
   try {
     return await callApi("POST", path, body);
   } catch (error) {
-    getElement("switch-error").textContent = error.message;
+    showActionError("switch-error", error.message);
     return error.reply;
   }
-}
-
-function renderPreflight(report) {
-  getElement("preflight-card").hidden = !report?.checks;
-  if (!report?.checks) {
-    return;
-  }
-  const outcome = report.passed ? "passed" : "failed";
-  setBadge("preflight-result", `${report.target} ${outcome}`, OUTCOME_TONES[outcome]);
-  setChildren(
-    "preflight-checks",
-    createTable(report.checks, [
-      { title: "Check", getCell: (check) => check.name },
-      {
-        title: "Outcome",
-        getCell: (check) => createBadge(check.outcome, OUTCOME_TONES[check.outcome]),
-      },
-      { title: "Detail", getCell: (check) => check.detail },
-      { title: "Remedy", getCell: (check) => check.remedy },
-    ]),
-  );
 }

@@ -1,5 +1,7 @@
 package dev.baton.testing.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.baton.common.Conditions;
 import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
@@ -8,13 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.By;
-import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.InvalidElementStateException;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -62,8 +66,12 @@ public final class Browser implements Service {
 
   /** Clicks a button, and accepts its confirmation dialog. */
   public void clickAndConfirm(String selector) {
-    clickElement(selector);
-    driver.switchTo().alert().accept();
+    useElement(
+        selector,
+        element -> {
+          element.click();
+          driver.switchTo().alert().accept();
+        });
   }
 
   public void typeText(String selector, String text) {
@@ -91,19 +99,66 @@ public final class Browser implements Service {
         selector, "shows " + expectedText, element -> element.getText().contains(expectedText));
   }
 
-  /** Returns the script errors, policy violations and failed requests since the last call. */
-  public List<String> drainErrors() {
-    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
-        .filter(entry -> entry.getLevel().equals(Level.SEVERE))
-        .map(LogEntry::getMessage)
-        .toList();
+  public void reloadPage() {
+    driver.navigate().refresh();
   }
 
-  /** Writes {@code target/screenshots/NAME.png}. */
-  public void saveScreenshot(String name) throws IOException {
-    Files.write(
-        Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
-        driver.getScreenshotAs(OutputType.BYTES));
+  public void navigateBack() {
+    driver.navigate().back();
+  }
+
+  public @Nullable Object executeScript(String script, Object... arguments) {
+    return driver.executeScript(script, arguments);
+  }
+
+  /**
+   * Until the next reload, runs the JavaScript {@code statements} on each successful {@code reply}
+   * whose path starts with {@code pathPrefix}. It presents states that are slow to produce.
+   */
+  public void patchReplies(String pathPrefix, String statements) {
+    executeScript(
+        """
+        const previousFetch = window.fetch;
+        window.fetch = async (path, options) => {
+          const response = await previousFetch(path, options);
+          if (!response.ok || !path.startsWith(arguments[0])) return response;
+          const reply = await response.json();
+          %s;
+          return Response.json(reply);
+        };
+        """
+            .formatted(statements),
+        pathPrefix);
+  }
+
+  /** Fails on script errors and policy violations, but not on outages, which the page displays. */
+  public void assertNoScriptError() {
+    assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())
+        .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .allMatch(error -> error.matches(".* (status of (401|503) |net::ERR_).*"));
+  }
+
+  /**
+   * Asserts that the page fits a phone's and a desktop's width, and writes {@code
+   * target/screenshots/NAME-WIDTH.png} for each.
+   */
+  public void checkLayouts(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    for (int width : new int[] {390, 1440}) {
+      driver.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", width, "height", 1280, "deviceScaleFactor", 1, "mobile", false));
+      Conditions.waitUntil(
+          name + " fits a width of " + width,
+          TIMEOUT,
+          () ->
+              Boolean.TRUE.equals(
+                  executeScript(
+                      "return document.documentElement.scrollWidth <= arguments[0]", width)));
+      Files.write(
+          directory.resolve(name + "-" + width + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    }
   }
 
   @Override
@@ -118,6 +173,8 @@ public final class Browser implements Service {
         element -> {
           boolean isEnabled = element.isEnabled();
           if (isEnabled) {
+            // WebDriver's own scrolling may leave the element under the sticky header.
+            executeScript("arguments[0].scrollIntoView({block: 'center'})", element);
             action.accept(element);
           }
           return isEnabled;
@@ -134,7 +191,8 @@ public final class Browser implements Service {
             return condition.test(driver.findElement(By.cssSelector(selector)));
           } catch (NoSuchElementException
               | StaleElementReferenceException
-              | ElementNotInteractableException _) {
+              | NoAlertPresentException
+              | InvalidElementStateException _) {
             return false;
           }
         });

@@ -3,28 +3,30 @@ package dev.baton.testing.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.local.LocalOptions;
-import dev.baton.client.ApiClient;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
 import dev.baton.testing.harness.Browser;
 import dev.baton.testing.harness.ProcessCluster;
-import dev.baton.verify.history.TestEnvironment;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The web console in a real browser, and the metrics behind the alert rules. */
+/**
+ * The operator's view of the web console in a real browser, and the metrics behind the alert rules.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleIT {
-  private static final String MARKUP = "<img class=injected src=x onerror=alert(1)>";
   private static final int PARTITION_COUNT = 8;
 
   @RegisterExtension static final ProcessCluster CLUSTER = new ProcessCluster();
@@ -38,12 +40,14 @@ class ConsoleIT {
   void operatorRunsASwitchAndARollback() throws IOException {
     try (Browser browser = new Browser(getUrl("controller-2"))) {
       browser.typeText("#token", "wrong\n");
-      browser.waitForText("#sign-in-error", "unknown token");
+      browser.waitForText("#sign-in-error", "not this cluster's admin token");
       browser.typeText("#token", CLUSTER.client().file().adminToken() + "\n");
       browser.waitForCount(".partition.color-0", PARTITION_COUNT);
       browser.clickElement("#preflight");
       browser.waitForText("#preflight-result", "green passed");
-      browser.saveScreenshot("preflight");
+      browser.checkLayouts("preflight");
+      browser.patchReplies("/admin/status", "reply.nodes[0].state = 'down'");
+      browser.waitForText("#preflight-result.neutral", "outdated");
 
       browser.typeText("#wave-interval", "600000");
       browser.clickAndConfirm("#start");
@@ -54,6 +58,10 @@ class ConsoleIT {
       browser.waitForText("#switch-state", "running");
       browser.clickAndConfirm("#abort");
       browser.waitForText("#switch-state", "aborted");
+      browser.reloadPage();
+      browser.waitForText("#target option:checked", "green");
+      browser.waitForCount(".system-partition.color-0", 1);
+      browser.waitForText("#retire-cluster-blue:disabled + small", "It has partitions");
       rollBackSwitch(browser);
 
       browser.typeText("#wave-interval", "0");
@@ -68,70 +76,60 @@ class ConsoleIT {
       browser.waitForText("#audit-handoffs", "→ green");
       browser.clickAndConfirm("#retire-cluster-green");
       browser.waitForText("#log-clusters", "retired");
-      browser.saveScreenshot("retired");
-      assertNoScriptError(browser);
+      browser.checkLayouts("retired");
+      browser.assertNoScriptError();
     }
   }
 
   @Test
-  void customerSeesMarkupInEventsAsText() throws IOException {
-    TestEnvironment environment = CLUSTER.admin().createEnvironment("customer", List.of(0));
-    CLUSTER
-        .client()
-        .connectRole(ClusterFile.INGEST, environment.ingestKey())
-        .post(
-            "/1/batch/" + ApiClient.encodeSegment(MARKUP),
-            List.of(
-                Map.of("data", Map.of(MARKUP, MARKUP, "id", 9_007_199_254_740_993L)),
-                Map.of("data", Map.of(MARKUP, "plain", "id", 9_007_199_254_740_992L))));
-    ApiClient query = CLUSTER.client().connectRole(ClusterFile.QUERY, environment.queryKey());
-    query.post(
-        "/1/slos/api",
-        Map.of(
-            "name",
-            MARKUP,
-            "good_filters",
-            List.of(Map.of("column", "id", "op", "exists")),
-            "target_per_million",
-            999_000,
-            "time_period_days",
-            7));
-    query.post(
-        "/1/triggers/api",
-        Map.of(
-            "name",
-            MARKUP,
-            "query",
-            Map.of("calculations", List.of(Map.of("op", "COUNT")), "time_range", 300),
-            "threshold",
-            Map.of("op", ">", "value", 5),
-            "frequency",
-            300));
-
-    try (Browser browser = new Browser(getUrl("query-3") + "/#token=" + environment.queryKey())) {
-      browser.waitForText("#freshness", "Complete as of");
-      browser.waitForCount("#events details", 2);
-      browser.typeText("#breakdowns", MARKUP + "\n");
-      browser.waitForCount("#results tbody tr", 2);
-      browser.clickElement("#add-filter");
-      browser.typeText("#filters input[list]", "id");
-      browser.typeText("#filters input[placeholder]", "9007199254740993\n");
-      browser.waitForCount("#events details", 1);
-      browser.clickElement("#events summary");
-      browser.waitForText("#events table", "9007199254740993");
-      for (String selector :
-          List.of(
-              "#dataset",
-              "#results tbody",
-              "#chart-legend",
-              "#events table",
-              "#triggers",
-              "#slos")) {
-        browser.waitForText(selector, MARKUP);
+  void showsTenantsRepairsEvacuationsAndAnAuditMismatch() throws IOException {
+    try (Browser browser = openConsole()) {
+      browser.patchReplies(
+          "/admin/status",
+          """
+          Object.assign(reply, {healthy: false, problems: Array(11).fill("<b>problem</b>")});
+          reply.busiest_environments = [{name: "shop", events_per_second: 5, write_partition_count: 1}];
+          ["demoted", "draining", "drained"].forEach((state, index) => reply.nodes[index].state = state);
+          reply.nodes[3].conditions = [{kind: "repair", message: "<b>copying</b>"}];
+          Object.assign(reply.partitions[0], {evacuated_from: "red", evacuation_reason: "no acks"});
+          reply.audit.mismatch_count = 1;
+          reply.current_switch = {id: "1", state: "paused", pause: "automatic", reason: "slow acks",
+              sources: ["blue"], target: "green", moved_count: 1, total_count: 8};
+          reply.log_clusters[0].retired = true
+          """);
+      browser.waitForText("#problem-count", "(11)");
+      browser.waitForText("#environments", "shop");
+      for (String label : List.of("demoted", "draining", "drained", "repair")) {
+        browser.waitForText("#nodes", label);
       }
-      browser.saveScreenshot("customer");
-      assertThat(browser.countElements(".injected")).isZero();
-      assertNoScriptError(browser);
+      browser.waitForText("#conditions", "<b>copying</b>");
+      browser.waitForText("#evacuations", "no acks");
+      browser.waitForText("#audit-result.bad", "inconsistent");
+      browser.waitForCount("#force:enabled, #resume:disabled, #rollback:disabled", 3);
+      browser.checkLayouts("problems");
+      browser.assertNoScriptError();
+    }
+  }
+
+  /** Runs last, because it leaves nodes dead. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void neverShowsUnknownOrStaleStateAsHealthy() throws Exception {
+    try (Browser browser = openConsole()) {
+      browser.waitForCount(".partition", PARTITION_COUNT);
+      CLUSTER.nodes().killNodes(CLUSTER.nodes().listRole(ClusterFile.QUERY));
+      browser.waitForText("#cluster:enabled #charts section:nth-child(3) .figure", "unknown");
+      CLUSTER.nodes().killNodes(CLUSTER.nodes().listRole(ClusterFile.INGEST));
+      browser.waitForText("#cluster:enabled #charts section:nth-child(2) .figure", "unknown");
+      browser.waitForText("#consumers", "unknown");
+
+      CLUSTER.nodes().freezeNodes(List.of("controller-2"));
+      browser.waitForCount("#health.bad, #cluster:disabled", 2);
+      browser.waitForText("#connection", getUrl("controller-1"));
+      browser.checkLayouts("disconnected");
+      CLUSTER.nodes().resumeNodes(List.of("controller-2"));
+      browser.waitForCount("#connection:empty, #cluster:enabled", 2);
+      browser.assertNoScriptError();
     }
   }
 
@@ -178,15 +176,14 @@ class ConsoleIT {
     }
   }
 
+  private static Browser openConsole() {
+    return new Browser(getUrl("controller-2") + "/#token=" + CLUSTER.client().file().adminToken());
+  }
+
   private static void rollBackSwitch(Browser browser) {
     browser.clickAndConfirm("#rollback");
     browser.waitForText("#switch-state", "rolled back");
     browser.waitForCount(".partition.color-0", PARTITION_COUNT);
-  }
-
-  /** The browser also logs the refusals of the API, which the page displays. */
-  private static void assertNoScriptError(Browser browser) {
-    assertThat(browser.drainErrors()).allMatch(error -> error.matches(".* status of (401|503) .*"));
   }
 
   private static String getUrl(String node) {

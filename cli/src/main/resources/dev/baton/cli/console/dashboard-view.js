@@ -1,0 +1,101 @@
+// A dashboard: one live chart for each of its queries.
+import { buildAddress, openView } from "./address.js";
+import { watchAnswer } from "./answer-status.js";
+import { removeChart } from "./chart.js";
+import {
+  deleteDashboard,
+  findDashboard,
+  listDashboardNames,
+  saveDashboard,
+} from "./dashboard-store.js";
+import { createElement, createLink, getElement, setChildren, setOptions } from "./dom.js";
+import { applyQueryDefaults, loadAggregation } from "./query.js";
+import { describeChart, describeQuery, drawAnswer } from "./query-chart.js";
+
+/** Makes the form below the chart add `query` to a saved or new dashboard. */
+export function initializePanelForm(query) {
+  setOptions("dashboard-names", listDashboardNames());
+  getElement("panel-form").onsubmit = (event) => {
+    event.preventDefault();
+    const input = getElement("panel-dashboard");
+    const name = input.value.trim() || input.defaultValue;
+    saveAndOpenDashboard({ name, queries: [...(findDashboard(name)?.queries ?? []), query] });
+  };
+}
+
+/** Without a `name`, shows only the list of saved dashboards. */
+export function showDashboard({ name, queries = [] }, signal) {
+  const dashboard = { name, queries };
+  getElement("dashboard-title").textContent = name ? `Dashboard: ${name}` : "Dashboards";
+  setChildren(
+    "saved-dashboards",
+    ...listDashboardNames().map((savedName) =>
+      createLink(savedName, buildAddress("dashboard", findDashboard(savedName))),
+    ),
+  );
+  renderActions(dashboard);
+  getElement("panels").replaceChildren(
+    ...queries.map((_, index) => createPanel(dashboard, index, signal)),
+  );
+}
+
+function renderActions(dashboard) {
+  const { name } = dashboard;
+  const saved = findDashboard(name);
+  getElement("dashboard-actions").hidden = !name;
+  getElement("save-dashboard").disabled = JSON.stringify(saved) === JSON.stringify(dashboard);
+  getElement("save-dashboard").onclick = () => {
+    if (!saved || confirm(`Replace the saved dashboard "${name}"?`)) {
+      saveAndOpenDashboard(dashboard);
+    }
+  };
+  getElement("delete-dashboard").disabled = !saved;
+  getElement("delete-dashboard").onclick = () => {
+    if (confirm(`Delete the dashboard "${name}" from this browser?`)) {
+      deleteDashboard(name);
+      openView("dashboard", {});
+    }
+  };
+}
+
+function saveAndOpenDashboard(dashboard) {
+  saveDashboard(dashboard);
+  openView("dashboard", dashboard);
+}
+
+function createPanel({ name, queries }, index, signal) {
+  const query = applyQueryDefaults(queries[index]);
+  const badge = createElement("span");
+  const notices = createElement("div", { className: "stack" });
+  const chart = createElement("div", { className: "chart" });
+  const caption = createElement("p", { className: "muted" });
+  signal.addEventListener("abort", () => removeChart(chart));
+  watchAnswer({
+    display: { badge, notices, contents: [chart] },
+    signal,
+    isLive: () => true,
+    load: (nowMs) => loadAggregation(query, nowMs, signal),
+    render: (answer) => {
+      drawAnswer(chart, query, answer);
+      caption.textContent = describeChart(answer);
+    },
+  });
+  return createElement(
+    "section",
+    { className: "card span-6" },
+    createElement("h2", {}, describeQuery(query)),
+    createElement(
+      "div",
+      { className: "row centered" },
+      badge,
+      createLink("Open query", buildAddress("query", query)),
+      createLink(
+        "Remove",
+        buildAddress("dashboard", { name, queries: queries.toSpliced(index, 1) }),
+      ),
+    ),
+    notices,
+    chart,
+    caption,
+  );
+}

@@ -1,0 +1,62 @@
+import { buildAddress } from "./address.js";
+import { createElement, createLink, createTable, getElement, setChildren } from "./dom.js";
+import { formatDateTime, formatField } from "./format.js";
+
+export const NO_MATCH_TEXT = "No events match in this time range.";
+/** While this matches, the list is not refreshed, and customer.css shows that it is paused. */
+const SELECTED_EVENT = "details[open], details :focus-visible";
+const MAX_PREVIEW_LENGTH = 300;
+
+export function renderEvents(events, isNewQuery) {
+  if (isNewQuery || !getElement("events").querySelector(SELECTED_EVENT)) {
+    const rows = events.map((event) => createEventRow("event", event, createPreview(event)));
+    setChildren(
+      "events",
+      ...(rows.length > 0 ? rows : [createElement("p", { className: "muted" }, NO_MATCH_TEXT)]),
+    );
+  }
+}
+
+/** Returns a row that shows `summary`, and builds the table of fields when it is first expanded. */
+export function createEventRow(idPrefix, event, summary) {
+  const row = createElement(
+    "details",
+    { id: `${idPrefix}-${event.partition}-${event.sequence}` },
+    summary,
+  );
+  row.ontoggle = () => {
+    if (row.children.length === 1) {
+      row.append(createFieldTable(event));
+    }
+  };
+  return row;
+}
+
+function createPreview({ time, dataset, samplerate, data }) {
+  const fields = Object.entries(data).map(([name, value]) => `${name}=${formatField(value)}`);
+  const traceId = data["trace.trace_id"];
+  return createElement(
+    "summary",
+    { className: "truncated" },
+    createElement("span", { className: "muted" }, `${formatDateTime(time)} `),
+    ...(traceId
+      ? [
+          createLink("Trace", buildAddress("trace", { id: traceId.rawJSON ?? String(traceId) })),
+          " ",
+        ]
+      : []),
+    createElement("strong", {}, dataset),
+    samplerate ? ` (1 in ${samplerate})` : "",
+    ` ${fields.join("  ").slice(0, MAX_PREVIEW_LENGTH)}`,
+  );
+}
+
+function createFieldTable({ time, dataset, samplerate = 1, data }) {
+  return createTable(
+    [...Object.entries({ time, dataset, samplerate }), ...Object.entries(data)],
+    [
+      { title: "Field", getCell: ([name]) => name },
+      { title: "Value", getCell: ([, value]) => formatField(value) },
+    ],
+  );
+}

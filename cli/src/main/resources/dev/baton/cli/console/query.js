@@ -1,0 +1,71 @@
+// A query as the address and the dashboards store it, and its requests.
+import { callApi } from "./api.js";
+import { describeFilters } from "./filter-text.js";
+
+export const ALL_DATASETS = "__all__";
+/** The API's largest `limit`, for both groups and events. */
+export const MAX_LIMIT = 1000;
+const BUCKET_COUNT = 60;
+const DEFAULT_QUERY = {
+  dataset: ALL_DATASETS,
+  op: "COUNT",
+  breakdowns: [],
+  filters: [],
+  time_range: 300,
+  group_limit: 50,
+  event_limit: 20,
+};
+
+/** A query may also have `column`, and an `end_time` that fixes its range. */
+export function applyQueryDefaults(state) {
+  return { ...DEFAULT_QUERY, ...state };
+}
+
+/** Returns the answer, with the `startTime`, `endTime` and `granularity` of its request. */
+export async function loadAggregation(query, nowMs, signal) {
+  const scope = buildScope(query, nowMs);
+  const granularity = Math.ceil(query.time_range / BUCKET_COUNT);
+  const specification = {
+    ...scope,
+    calculations: [{ op: query.op, column: query.column }],
+    breakdowns: query.breakdowns,
+    granularity,
+    // One extra group shows whether the limit omits any.
+    limit: Math.min(query.group_limit + 1, MAX_LIMIT),
+  };
+  const answer = await callApi(
+    "POST",
+    `/1/query/${encodeURIComponent(query.dataset)}`,
+    specification,
+    signal,
+  );
+  return { ...answer, startTime: scope.start_time, endTime: scope.end_time, granularity };
+}
+
+export function loadEvents(query, nowMs, signal) {
+  const specification = { ...buildScope(query, nowMs), limit: query.event_limit };
+  return callApi("POST", `/1/search/${encodeURIComponent(query.dataset)}`, specification, signal);
+}
+
+/** Returns the key of an unnamed calculation in an answer. */
+export function formatCalculation({ op, column }) {
+  return column ? `${op}(${column})` : op;
+}
+
+export function formatDataset(name) {
+  return name === ALL_DATASETS ? "all datasets" : name;
+}
+
+/** Describes the events that a query or rule covers, and their grouping. */
+export function describeScope(dataset, { filters, filter_combination, breakdowns = [] }) {
+  return [
+    `in ${formatDataset(dataset)}`,
+    ...(filters.length > 0 ? [`where ${describeFilters(filters, filter_combination)}`] : []),
+    ...(breakdowns.length > 0 ? [`by ${breakdowns.join(", ")}`] : []),
+  ].join(" ");
+}
+
+function buildScope({ filters, time_range, end_time }, nowMs) {
+  const endTime = end_time ?? Math.floor(nowMs / 1000) + 1;
+  return { filters, start_time: endTime - time_range, end_time: endTime };
+}

@@ -1,0 +1,286 @@
+package dev.baton.testing.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.cli.local.LocalOptions;
+import dev.baton.client.ApiClient;
+import dev.baton.client.ClusterFile;
+import dev.baton.common.Conditions;
+import dev.baton.common.Secrets;
+import dev.baton.testing.harness.Browser;
+import dev.baton.testing.harness.ProcessCluster;
+import dev.baton.verify.api.Deadline;
+import dev.baton.verify.history.TestEnvironment;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The customer's view of the web console in a real browser. Each test has its own environment. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CustomerConsoleIT {
+  private static final String MARKUP = "<img class=injected src=x onerror=alert(1)>";
+  private static final String QUERY_NODE = "query-3";
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @RegisterExtension static final ProcessCluster CLUSTER = new ProcessCluster();
+
+  private static int environmentCount;
+
+  private TestEnvironment environment;
+  private Browser browser;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    CLUSTER.startCluster(new LocalOptions().setPartitionCount(2).setIngestNodeCount(1));
+  }
+
+  @BeforeEach
+  void openConsole() {
+    environment = CLUSTER.admin().createEnvironment("customer-" + environmentCount++, List.of(0));
+    browser =
+        new Browser(
+            CLUSTER.client().file().getNode(QUERY_NODE).url()
+                + "/#token="
+                + environment.queryKey());
+  }
+
+  @AfterEach
+  void closeConsole() {
+    try (Browser page = browser) {
+      assertThat(page.countElements(".injected")).isZero();
+      page.assertNoScriptError();
+    }
+  }
+
+  @Test
+  void explainsHowToSendAndShowsMarkupAsText() throws IOException {
+    browser.waitForText("#onboarding", "OTEL_EXPORTER_OTLP_ENDPOINT");
+    browser.checkLayouts("onboarding");
+    sendEvents(
+        MARKUP,
+        List.of(
+            Map.of(MARKUP, MARKUP, "id", 9_007_199_254_740_993L, "stack", "Error\n    at main"),
+            Map.of(MARKUP, "plain", "id", 9_007_199_254_740_992L)));
+    browser.waitForCount("#onboarding[hidden]", 1);
+    browser.waitForText("#freshness", "Complete as of");
+    browser.waitForCount("#events details", 2);
+    browser.typeText("[name=breakdowns]", MARKUP + "\n");
+    browser.waitForCount("#results tbody tr", 2);
+    addFilter("#query-form [name=filters]", "id", "=", "9007199254740993\n");
+    browser.waitForCount("#events details", 1);
+    browser.clickElement("#events summary strong");
+    browser.waitForText("#events table", "9007199254740993");
+    browser.waitForText("#events table", "Error\n    at main");
+    browser.waitForText("#events-paused", "Paused");
+    for (String selector :
+        List.of("#dataset", "#results tbody", "#chart .u-legend", "#events table")) {
+      browser.waitForText(selector, MARKUP);
+    }
+    browser.checkLayouts("query");
+  }
+
+  @Test
+  void leadsFromAGroupToATraceAndBack() throws IOException {
+    sendEvents(
+        "api",
+        List.of(
+            Map.of("name", "root", "trace.trace_id", "ab", "trace.span_id", "1", "duration_ms", 20),
+            Map.of(
+                "name",
+                MARKUP,
+                "trace.trace_id",
+                "ab",
+                "trace.parent_id",
+                "1",
+                "city",
+                "Paris, France"),
+            Map.of("city", "Rome"),
+            Map.of("city", "Oslo")));
+    addFilter("#query-form [name=filters]", "city", "in", "\"Paris, France\", Rome");
+    browser.typeText("[name=breakdowns]", "city\n");
+    browser.waitForCount("#results a", 2);
+    browser.reloadPage();
+    browser.waitForCount("#results a", 2);
+    // Only this group's address has a filter whose last value is the city.
+    browser.clickElement("#results a[href*='France%22%7D']");
+    browser.waitForCount("#events details", 1);
+    browser.clickElement("#events a");
+    browser.waitForText("#waterfall details:first-child", "root");
+    browser.waitForText("#waterfall details:last-child", MARKUP);
+    browser.checkLayouts("trace");
+    browser.navigateBack();
+    browser.waitForText("#chart-title", "city = Paris, France");
+  }
+
+  @Test
+  void reportsWhatAnAnswerLacks() {
+    sendEvents("api", IntStream.range(0, 120).mapToObj(id -> Map.of("id", id)).toList());
+    browser.typeText("[name=breakdowns]", "id\n");
+    browser.waitForText("#chart-caption", "Only the top 8 groups");
+    browser.clickElement("#results-limit a");
+    browser.waitForCount("#results tbody tr", 120);
+    browser.clickElement("#events-limit a");
+    browser.waitForCount("#events details", 100);
+
+    browser.patchReplies("/1/query/", "reply.coverage[0].first_sequence = 7");
+    browser.waitForText("#freshness:not(.good)", "Retained events");
+    browser.typeText("[name=breakdowns]", "misspelled\n");
+    browser.waitForText("#notices .warning", "the field \"misspelled\"");
+    browser.patchReplies(
+        "/1/query/", "reply.coverage[0].gaps = [{first_sequence: 8, end_sequence: 9}]");
+    browser.waitForText("#freshness.bad", "Possibly incomplete");
+  }
+
+  @Test
+  void savedDashboardDrawsTheNewestEventsDespiteAWrongClock() throws IOException {
+    sendEvents("api", List.of(Map.of("duration_ms", 1)));
+    browser.clickElement("#add-panel");
+    browser.navigateBack();
+    browser.clickElement("[name=op] [value=HEATMAP]");
+    browser.typeText("[name=column]", "duration_ms\n");
+    browser.waitForText("#results", "1 to 1.");
+    waitForHoverValue("#chart", "1 from 1 to 1\\..*");
+    browser.clickElement("#add-panel");
+    browser.clickElement("#dashboards-link");
+    browser.reloadPage();
+    browser.executeScript("const readNow = Date.now; Date.now = () => readNow() + 3600000");
+    browser.clickElement("#saved-dashboards a");
+    browser.waitForCount("#panels canvas", 2);
+    sendEvents("api", IntStream.range(0, 40).mapToObj(id -> Map.of("duration_ms", id)).toList());
+    // The first event may be in the same time bucket.
+    waitForHoverValue("#panels .chart", "4[01]");
+    browser.checkLayouts("dashboard");
+    browser.clickAndConfirm("#delete-dashboard");
+    browser.waitForCount("#saved-dashboards a", 0);
+  }
+
+  @Test
+  void createsEditsAndDeletesATrigger() throws IOException {
+    openRuleForm("triggers");
+    addFilter("[name=calculations] ~ [name=filters]", "status", "contains", "\"50\"");
+    browser.typeText("#threshold", "0");
+    browser.checkLayouts("trigger");
+    browser.clickElement("#save-rule");
+    browser.waitForText("#triggers .badge.warning", "no data");
+    browser.waitForText("#triggers", MARKUP);
+    sendEvents("api", List.of(Map.of("status", 503)));
+    browser.waitForText("#triggers .badge.bad", "firing");
+
+    JsonNode expectedQuery = readTriggerQuery();
+    browser.clickElement("#triggers button");
+    browser.clickElement("[name=disabled]");
+    browser.clickElement("#save-rule");
+    browser.waitForText("#triggers .badge.neutral", "disabled");
+    assertThat(readTriggerQuery()).isEqualTo(expectedQuery);
+    browser.clickElement("#triggers button");
+    browser.clickAndConfirm("#delete-rule");
+    browser.waitForText("#triggers", "None");
+  }
+
+  @Test
+  void createsAnSloWhoseBurnAlertFires() throws IOException {
+    openRuleForm("slos");
+    browser.typeText("[name=good_filters] [name=column]", "status");
+    browser.typeText("[name=good_filters] [name=value]", "500");
+    browser.clickElement("[name=burn_alerts] > button");
+    browser.checkLayouts("slo");
+    browser.clickElement("#save-rule");
+    browser.waitForText("#slos .badge.warning", "no data");
+    sendEvents("api", List.of(Map.of("status", 503), Map.of("status", 200)));
+    browser.waitForText("#slos .badge.bad", "firing");
+    browser.waitForText("#slos", "1 of 2 good");
+    browser.waitForText("#slos", MARKUP);
+  }
+
+  @Test
+  void returnsToSignInWhenTheKeyIsRevoked() {
+    browser.waitForText("#freshness", "Complete as of");
+    CLUSTER
+        .client()
+        .connectAdmin()
+        .delete(
+            "/admin/environments/%s/keys/%s"
+                .formatted(
+                    environment.name(),
+                    Secrets.hashSecret(environment.queryKey()).substring(0, 12)));
+    browser.waitForText("#sign-in-error", "revoked");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void dimsTheAnswerWhileItsNodeIsFrozenOrDead() throws Exception {
+    browser.waitForText("#freshness.good", "Complete as of");
+    CLUSTER.nodes().freezeNodes(List.of(QUERY_NODE));
+    browser.waitForText("#freshness:not(.good)", "Running");
+    browser.waitForCount(".stale #results", 1);
+    browser.waitForText("#triggers", "unknown");
+    CLUSTER.nodes().resumeNodes(List.of(QUERY_NODE));
+    browser.waitForText("#freshness.good", "Complete as of");
+    CLUSTER.nodes().killNodes(List.of(QUERY_NODE));
+    browser.waitForText("#notices", "is unreachable");
+    browser.waitForCount(".stale #results", 1);
+  }
+
+  private void sendEvents(String dataset, List<? extends Map<String, ?>> events) {
+    // Digits below the millisecond make a resent batch a duplicate.
+    String time = Instant.ofEpochSecond(Instant.now().getEpochSecond(), 1).toString();
+    List<?> batch = events.stream().map(data -> Map.of("time", time, "data", data)).toList();
+    ApiClient ingest = CLUSTER.client().connectRole(ClusterFile.INGEST, environment.ingestKey());
+    Deadline.after(TIMEOUT)
+        .retryCall(
+            () -> ingest.postIdempotent("/1/batch/" + ApiClient.encodeSegment(dataset), batch));
+  }
+
+  private JsonNode readTriggerQuery() {
+    ApiClient query = CLUSTER.client().connectRole(ClusterFile.QUERY, environment.queryKey());
+    return Deadline.after(TIMEOUT)
+        .retryCall(() -> query.get("/1/triggers/__all__"))
+        .requiredAt("/0/query");
+  }
+
+  private void openRuleForm(String kind) {
+    browser.clickElement("#create-" + kind);
+    browser.typeText("[name=name]", MARKUP);
+    browser.typeText("[name=frequency]", "1");
+  }
+
+  private void addFilter(String listSelector, String column, String operator, String value) {
+    browser.clickElement(listSelector + " > button");
+    browser.typeText(listSelector + " [name=column]", column);
+    browser.clickElement(listSelector + " [value='" + operator + "']");
+    browser.typeText(listSelector + " [name=value]", value);
+  }
+
+  /** Moves the cursor across a chart until its legend has a value that matches {@code pattern}. */
+  private void waitForHoverValue(String chartSelector, String pattern) {
+    String script =
+        """
+        const plot = document.querySelector(`${arguments[0]} .u-over`);
+        if (!plot) return false;
+        const {left, right, top, height} = plot.getBoundingClientRect();
+        plot.dispatchEvent(new MouseEvent("mouseenter"));
+        for (let clientX = left; clientX < right; clientX += 2) {
+          plot.dispatchEvent(new MouseEvent("mousemove", {clientX, clientY: top + height / 2, movementX: 2}));
+          const text = plot.closest(".chart").querySelector(".u-series:last-child .u-value").textContent;
+          if (new RegExp(`^${arguments[1]}$`).test(text)) return true;
+        }
+        return false;
+        """;
+    Conditions.waitUntil(
+        chartSelector + " has the hover value " + pattern,
+        TIMEOUT,
+        () -> Boolean.TRUE.equals(browser.executeScript(script, chartSelector, pattern)));
+  }
+}
