@@ -22,6 +22,7 @@ Nothing here was benchmarked; the alternatives were rejected by reasoning.
 ## Failures
 
 - `display: contents` in an ID selector overrode `hidden`, so a dashboard's panels stayed visible below a trace. Only a screenshot showed it.
+- Six seconds after two of three Kafka brokers were killed, their cluster still had its earlier, passed checks, and was shown as healthy. The badge now also reads the servers' states.
 - The API accepts `AND` but replies with `and`, so the rule form offered both.
 
 ## Open

@@ -17,7 +17,7 @@ export function renderLogClusters(status) {
     "log-clusters",
     createTable(status.log_clusters, [
       { title: "Name", getCell: (cluster) => `${cluster.name} (${cluster.engine})` },
-      { title: "Health", getCell: createHealthBadge },
+      { title: "Health", getCell: (cluster) => createHealthBadge(cluster, status.nodes) },
       { title: "Partitions", getCell: (cluster) => describePartitionCount(status, cluster) },
       {
         title: "Evacuated",
@@ -32,7 +32,7 @@ export function renderLogClusters(status) {
   );
 }
 
-function createHealthBadge({ retired, checks }) {
+function createHealthBadge({ name, retired, checks }, nodes) {
   if (retired || checks.length === 0) {
     return createBadge(retired ? "retired" : "unknown", "neutral");
   }
@@ -40,7 +40,13 @@ function createHealthBadge({ retired, checks }) {
     checks.find((check) => check.outcome === "failed") ??
     checks.find((check) => check.outcome === "warning");
   if (!worst) {
-    return createBadge("healthy", "good");
+    // The checks are older than the nodes' states, so they may have passed before a server failed.
+    const downCount = nodes.filter(
+      (node) => node.log_cluster === name && node.state === "down",
+    ).length;
+    return downCount > 0
+      ? createBadge(`servers down: ${downCount}`, "bad")
+      : createBadge("healthy", "good");
   }
   return Object.assign(
     createBadge(`${worst.outcome}: ${worst.name}`, OUTCOME_TONES[worst.outcome]),

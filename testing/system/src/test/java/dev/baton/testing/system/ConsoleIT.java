@@ -46,8 +46,14 @@ class ConsoleIT {
       browser.clickElement("#preflight");
       browser.waitForText("#preflight-result", "green passed");
       browser.checkLayouts("preflight");
-      browser.patchReplies("/admin/status", "reply.nodes[0].state = 'down'");
+      browser.patchReplies(
+          "/admin/status",
+          """
+          reply.nodes.find((node) => node.name === "green-1").state = "down";
+          reply.log_clusters[1].checks = [{outcome: "passed"}]
+          """);
       browser.waitForText("#preflight-result.neutral", "outdated");
+      browser.waitForText("#log-clusters", "servers down: 1");
 
       browser.typeText("#wave-interval", "600000");
       browser.clickAndConfirm("#start");
