@@ -141,7 +141,7 @@ final class BenchCommand implements Callable<Integer> {
         warmUpSeconds,
         duration,
         !isSwitchSkipped,
-        EXPORT_BUDGET,
+        EXPORT_BUDGET / workload.style().getSizeFactor(),
         null,
         null);
   }
