@@ -119,5 +119,8 @@ class HandoffStepIT {
     assertThat(actual.required("epoch").asInt())
         .as("%s", actual)
         .isGreaterThanOrEqualTo(expectedEpoch);
+    cluster.assertTimeBound(
+        "no takeover of partition " + partition,
+        () -> assertThat(actual.required("epoch").asInt()).isEqualTo(expectedEpoch));
   }
 }
