@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.baton.block.Block;
 import dev.baton.block.Column;
 import dev.baton.block.StringDictionary;
+import dev.baton.block.ValueType;
 import dev.baton.common.Secrets;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.Numbers;
@@ -75,7 +76,13 @@ public final class GroupKeys {
         Map<Integer, String> textsByCode = new HashMap<>();
         yield index ->
             textsByCode.computeIfAbsent(
-                values.codes()[index], code -> formatText(dictionary.getString(code)));
+                values.codes()[index],
+                code -> {
+                  String text = dictionary.getString(code);
+                  return column.type() == ValueType.JSON && text.equals("null")
+                      ? text
+                      : formatText(text);
+                });
       }
     };
   }

@@ -1,8 +1,10 @@
 package dev.baton.jobs.rule;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.block.Block;
+import dev.baton.block.BlockBuilder;
 import dev.baton.jobs.TestEvents;
 import dev.baton.jobs.TestEvents.Request;
 import dev.baton.log.simulation.Simulation;
@@ -35,6 +37,26 @@ class GroupedAggregationTest {
                   List.of(new Filter("duration_ms", FilterOperator.LESS, 50)),
                   null)),
           List.of("status"));
+
+  @Test
+  void nullValueIsInTheNullGroupUnlikeItsText() {
+    byte[] value = "null".getBytes(UTF_8);
+    BlockBuilder builder = new BlockBuilder();
+    builder.setDataset(value, 0, value.length);
+    builder.beginRow();
+    int field = builder.resolveField("status".getBytes(UTF_8));
+    builder.putJson(field, value, 0, value.length);
+    builder.endRow();
+    builder.beginRow();
+    builder.putString(field, value, 0, value.length);
+    builder.endRow();
+    Block block = Block.open(builder.build());
+    RowSelection rows = new RowSelection();
+    rows.selectAll(block);
+
+    assertThat(GroupKeys.readKeys(block, rows, List.of("status")))
+        .containsExactly("[null]", "[\"null\"]");
+  }
 
   @Test
   void retainedGroupsAgreeWithEvaluationOfEachEvent() {
