@@ -38,12 +38,11 @@ public record ConsumerView(
       reader
           .filter(ConsumerView::hasReachedTail)
           .ifPresent(reading -> stalenessesMs.add(reading.stalenessMs()));
-      PartitionStatus.Writing writer = snapshot.writers().get(entry.getKey());
-      if (writer != null && snapshot.isDataPartition(entry.getKey())) {
+      if (snapshot.isDataPartition(entry.getKey())) {
         lagEventCount +=
             Math.max(
                 0,
-                writer.confirmed().sequence()
+                findEndSequence(entry.getKey(), snapshot)
                     - reader
                         .map(PartitionStatus.Reading::applied)
                         .orElse(entry.getValue().checkpoint())
@@ -58,6 +57,17 @@ public record ConsumerView(
         lagEventCount,
         stalenessesMs.isEmpty() ? null : Collections.max(stalenessesMs),
         findBlockedPartitions(consumer, snapshot));
+  }
+
+  /** Without a writer, the furthest replica shows how far the partition is confirmed. */
+  private static long findEndSequence(int partition, ClusterSnapshot snapshot) {
+    PartitionStatus.Writing writer = snapshot.writers().get(partition);
+    return writer != null
+        ? writer.confirmed().sequence()
+        : snapshot.listReplicas(partition).stream()
+            .mapToLong(replica -> replica.applied().sequence())
+            .max()
+            .orElse(0);
   }
 
   private static Map<String, List<Integer>> findBlockedPartitions(

@@ -61,6 +61,10 @@ class ClusterStatusTest {
         .join();
     assertThat(getStatus().problems())
         .containsExactly("consumer user:export has stopped, and the log retains 50 events for it");
+
+    cluster.setSilence("ingest-1", 5_000);
+    assertThat(getStatus().problems())
+        .contains("consumer user:export has stopped, and the log retains 50 events for it");
   }
 
   private void reportReplica(String node, long offset, long stalenessMs) {
