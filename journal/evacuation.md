@@ -49,8 +49,59 @@ tried a switch of its own during the freeze. Its last fault did not happen, beca
 
 **Kafka** on the same 2-core servers was overloaded at that rate, with stalls of 3.9 s before any fault. Nothing was lost, but the 5 s bound was missed.
 Freezing all brokers stalled a batch for 5.5 s, of which 2.8 s preceded the freeze. Killing or freezing one broker caused no evacuation by itself. But 26 partitions
-left as too slow some 25 s after that broker's restart, and the other 83 left when one broker's disk was capped. So on Kafka one zone's slow disk can cause an evacuation.
+left as too slow some 25 s after that broker's restart, and the other 83 left when one broker's disk was capped. So on Kafka one zone's slow disk could cause an evacuation.
 In a second run at 75,000 events/s, freezing all brokers stalled acks for 3.2 s; our timeout ended its verification before the verdict.
+
+## One slow broker
+
+Kafka never replaces a slow leader, and every partition waits for a slow follower while it is in sync. The writers were right that the cluster was slow.
+
+| Option | Result |
+| --- | --- |
+| Do not evacuate if only one broker is slow | Not built: that broker's partitions would break the 5 s bound. |
+| Reassign its leadership | Not built: it would stay a follower of every partition. |
+| **The broker stops itself** | Stalls of 2.8 and 2.1 s below, and no evacuation. |
+
+The broker times the checkpoint that it writes every 200 ms anyway, and compares that with its peers, so an undersized cluster loses no broker. It must decide in about
+1 s, because the writers leave after 3 s. The price is that a single fsync of about 1 s also stops it, for at least 15 s. The writers' rules are unchanged, so they still leave if this is too late.
+We did not run the old code on these machines, nor a cap just below the needed speed.
+
+## Runs with varied events
+
+At 318c529, with 256 partitions, TLS and a 3 ms round trip. Each of three zones had machines of 2 cores for its controller and job node, 4 for `blue`, 2 for `green`, 4 for ingest
+and 3 for queries. `green` was BookKeeper. These are all the runs that we made; each had its faults in the order shown.
+
+**Kafka as `blue`, 40,000 events/s.** In the 40 s at the full rate before the first fault, under 0.1% of acks took over 250 ms at the ingest nodes. We did not measure the other gates without faults.
+
+| Active engine | Fault | Longest probe stall, s | Evacuations |
+| --- | --- | --- | --- |
+| Kafka | One disk capped at 3 MiB/s, of 7.6 MB/s needed | 2.8; 1.0 at its return | 0 |
+| Kafka | A zone frozen for 9 s | 3.6 | 0 |
+| Kafka | A zone killed, and started 8 s later | 2.9; 1.4 at its return | 0 |
+| Kafka | Another disk capped at 1 MiB/s | 2.1; 1.3 at its return, and 2.1 some 17 s later | 0 |
+| Kafka | All brokers frozen for 10 s | 2.6 | 256 |
+| BookKeeper | One disk capped at 1 MiB/s | Under 0.5 | 0 |
+| BookKeeper | A zone frozen for 9 s | 1.5 | 0 |
+| BookKeeper | That zone killed 7 s after it resumed, probably before it had writers again | Under 0.5 | 0 |
+| Both | Kafka destroyed during the switch back to it | 3.3 | 67 |
+
+All 17.2 million events were verified, with no violation. 26 attempts were refused retryably. The workload's slowest batch took 12.3 s, because the generator waits for a frozen entry node;
+ready nodes held none for over 3.6 s. A frozen zone delayed the jobs by up to 9.9 s.
+
+The switch back moved only a quarter of the partitions in 80 s, with acks of up to 2.1 s. We suspected the restart of Kafka within its process, but one sample showed 52% steal time
+on that broker's machine, and no leaked threads. That is the likely cause, and we did not prove it. Nothing removes a broker that lacks CPU.
+
+**BookKeeper, 175,000 events/s.** No peak is known for the varied events; this is 70% of the rate in [workloads.md](workloads.md).
+
+| Fault | Longest probe stall, s |
+| --- | --- |
+| Cluster frozen for 10 s | 2.8 |
+| Target disks capped mid-switch at 3.2 MiB/s, of 34 MB/s needed | 3.7 |
+| Two source servers killed mid-switch | 1.2 |
+| Target destroyed mid-switch, then started on empty disks; `abandon` found nothing needed | 2.1 |
+| Target destroyed 10 s after completion | 2.2 |
+
+All 51.2 million events were verified, with no violation or refusal. The longest ack took 3.9 s, and events were queryable within 2.5 s.
 
 ## Deciding that a cluster has failed
 
@@ -71,7 +122,7 @@ forth. The trial must now take at most 750 ms, or half of the partition's stall.
 - **The model** passed 14 GB with all bounds at their maximum. Three smaller combinations have 4.4, 7.9 and 5.0 million states, and no violation.
 
 100,000 seeds of the log simulation passed at 3957121, and 110,000 of the switch simulation after the fix above. A later run of the log simulation
-stopped in its new check of usage totals, which did not yet retry a failed request.
+stopped in its new check of usage totals, which did not yet retry a failed request. Its seeds 0 to 99,999 passed again at 318c529.
 
 ## Log disks that fill within one snapshot interval
 
