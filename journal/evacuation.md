@@ -71,7 +71,7 @@ We did not run the old code on these machines, nor a cap just below the needed s
 At 318c529, with 256 partitions, TLS and a 3 ms round trip. Each of three zones had machines of 2 cores for its controller and job node, 4 for `blue`, 2 for `green`, 4 for ingest
 and 3 for queries. `green` was BookKeeper. These are all the runs that we made; each had its faults in the order shown.
 
-**Kafka as `blue`, 40,000 events/s.** In the 40 s at the full rate before the first fault, under 0.1% of acks took over 250 ms at the ingest nodes. We did not measure the other gates without faults.
+**Kafka as `blue`, 40,000 events/s.** In the 30 s at the full rate before the first fault, under 0.1% of acks took over 250 ms at the ingest nodes. We did not measure the other gates without faults.
 
 | Active engine | Fault | Longest probe stall, s | Evacuations |
 | --- | --- | --- | --- |
