@@ -43,6 +43,7 @@ class HandoffStepIT {
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
   private ClusterAdmin admin;
   private NodeDebugger debugger;
+  private List<Integer> initialEpochs;
 
   @Test
   void abortAndRollbackTakeEffectAtEachStep() throws Exception {
@@ -51,6 +52,12 @@ class HandoffStepIT {
     admin = cluster.admin();
     debugger = new NodeDebugger(cluster, "ingest-1");
     CheckedLoad load = cluster.startLoad();
+    initialEpochs =
+        admin
+            .get("/admin/partitions")
+            .valueStream()
+            .map(entry -> entry.required("epoch").asInt())
+            .toList();
     int partition = 0;
     for (Step step : Step.values()) {
       checkAbort(step, partition++);
@@ -68,12 +75,12 @@ class HandoffStepIT {
     admin.waitForState(id, "aborted");
     assertThat(admin.getSwitch(id).required("moved_count").asInt())
         .isEqualTo(step.isPending ? 1 : 0);
-    assertPartition(partition, step.isPending ? "green" : "blue", step.isPending ? 2 : 1);
+    assertPartition(partition, step.isPending ? "green" : "blue", step.isPending ? 1 : 0);
   }
 
   private void checkRollback(Step step, int partition) throws InterruptedException {
     admin.waitForState(interruptSwitch(step, partition, "rollback"), "rolled_back");
-    assertPartition(partition, "blue", step.isPending ? 3 : 1);
+    assertPartition(partition, "blue", step.isPending ? 2 : 0);
   }
 
   /** A command of an aborted switch reaches its compare-and-set while the next switch runs. */
@@ -85,7 +92,7 @@ class HandoffStepIT {
       secondId.set(admin.startSwitch(Map.of("target", "green", "partitions", List.of(0, 1))));
     });
     admin.waitForState(secondId.get(), "completed");
-    assertPartition(partition, "blue", 1);
+    assertPartition(partition, "blue", 0);
   }
 
   private String interruptSwitch(Step step, int partition, String action)
@@ -110,7 +117,8 @@ class HandoffStepIT {
     return admin.startSwitch(Map.of("target", "green", "partitions", List.of(partition)));
   }
 
-  private void assertPartition(int partition, String expectedLogCluster, int expectedEpoch) {
+  private void assertPartition(int partition, String expectedLogCluster, int handoffCount) {
+    int expectedEpoch = initialEpochs.get(partition) + handoffCount;
     JsonNode actual = admin.getPartition(partition);
     assertThat(actual.required("log_cluster").asText())
         .as("%s", actual)
