@@ -72,3 +72,8 @@ A queued query often restarts just as its client leaves, and a cancellation that
 - The single `COUNT_DISTINCT` query, which needs more than the memory limit, gets 503 after its retries instead of 400.
 - An extraction of a nested field that needs more than its pool runs alone, but takes the excess from the heap's headroom.
 - A block of more than 32,768 events or 16 MiB takes turns in a small allowance. One that needs more than 40% of it can wait for another tenant's whole step.
+
+## After the fix for overtaken cancellations
+
+On 8 cores of their own, while other tests loaded the rest of the machine, all 21 runs met 250 ms. The p99 beside the triggers fell from
+609, 612 and 571 ms to 114, 75 and 68. [Performance](../docs/performance.md#beside-a-heavy-tenant) has the table.
