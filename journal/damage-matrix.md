@@ -24,6 +24,8 @@ The failure was an fsync error on one controller's `currentEpoch`. The two healt
 voted for each and could follow neither, because ZooKeeper answers that error with a new election. A controller now halts instead. The scenario passed afterwards, but the same cell had also
 passed four times before the fix, so that is weak evidence.
 
+The whole matrix then ran on one build, b1d22a2, with seed 3: all 168 rounds passed, with 1,568 damaged files. Seven clusters, one for each kind of damage, took 16 minutes.
+
 `NoIntactCopyIT` passed on the last build with flipped bits, zeroed blocks, truncation, deletion and read errors. It has no cell for old copies of all nodes' files.
 
 ## Mistakes

@@ -63,4 +63,11 @@ encoders to 60,000 events/s in all, and the load is 42,000.
 | No agent | 6.9 s |
 
 The run without the agent was meant to keep the old test's saturated processors. The independent review found it too weak,
-since 7 s cannot break a bound of 60 s, and replaced it with a longer overload.
+since 7 s cannot break a bound of 60 s, and replaced it with a longer overload. Its first run never acked the backlog: we had
+put other clusters on the four cores to which it confines its servers. On cores of its own the unchanged test passed, with answers
+1.1 s behind under saturation.
+
+## `HandoffStepIT`'s epochs
+
+It accepted any epoch above the expected one. An exact comparison failed at once: the restart that attaches the debugger adds an
+epoch, so every expectation had been one too low. The test now counts from the epochs at the start of its load.
