@@ -13,14 +13,17 @@ import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.Shards;
 import dev.baton.replica.StoredBlock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Replicas in which each block is one log record of epoch 1. */
 final class InMemoryShards implements Shards {
@@ -30,7 +33,7 @@ final class InMemoryShards implements Shards {
       long firstSequence,
       BlockHeader header,
       byte[] bytes,
-      Runnable onOpen)
+      Consumer<Block> onOpen)
       implements StoredBlock, RowAddresses {
     MemoryBlock withEnvironment(int otherId) {
       return new MemoryBlock(otherId, offset, firstSequence, header, bytes, onOpen);
@@ -43,8 +46,9 @@ final class InMemoryShards implements Shards {
 
     @Override
     public Block openBlock() {
-      onOpen.run();
-      return Block.open(bytes);
+      Block block = Block.open(bytes);
+      onOpen.accept(block);
+      return block;
     }
 
     @Override
@@ -68,6 +72,10 @@ final class InMemoryShards implements Shards {
     }
   }
 
+  /** The opened blocks that the garbage collector has not freed. */
+  final Set<Block> openedBlocks =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   final AtomicInteger openSnapshotCount = new AtomicInteger();
   final Set<Integer> corruptPartitions = ConcurrentHashMap.newKeySet();
   volatile History history = new History(0, List.of());
@@ -86,7 +94,10 @@ final class InMemoryShards implements Shards {
             getEndSequence(blocks),
             BlockHeader.parse(block),
             block,
-            () -> openListener.run()));
+            opened -> {
+              openedBlocks.add(opened);
+              openListener.run();
+            }));
   }
 
   /** Replaces an environment's blocks below {@code endSequence} by blocks of no environment. */

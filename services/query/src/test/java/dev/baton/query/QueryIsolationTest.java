@@ -13,10 +13,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closing the cluster also checks that each query has released its memory and snapshots. */
 final class QueryIsolationTest {
@@ -102,6 +105,37 @@ final class QueryIsolationTest {
             "api", "{'breakdowns': ['id'], 'orders': [{'column': 'id', 'order': 'descending'}]}");
 
     assertThat(answer.at("/results/0/data/id").asText()).isEqualTo(padding + 14_999);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'column': 'absent', 'op': 'does-not-exist'",
+        "'column': 'row', 'op': '!=', 'value': 'text'"
+      })
+  void searchWithAnUndecidedNameRetainsNoScannedBlock(String filter) {
+    int blockCount = 30;
+    appendEvents(blockCount * 1000, row -> Map.of("row", row % 1000L));
+    AtomicInteger openCount = new AtomicInteger();
+    AtomicInteger retainedCount = new AtomicInteger();
+    for (InMemoryShards node : cluster.nodes) {
+      node.openListener =
+          () -> {
+            if (openCount.incrementAndGet() == blockCount) {
+              System.gc();
+              retainedCount.set(node.openedBlocks.toArray().length);
+            }
+          };
+    }
+
+    JsonNode answer =
+        cluster.sendRequest(
+            "/1/search/{dataset}",
+            Map.of("dataset", "api"),
+            "{'filters': [{'column': 'row', 'op': '=', 'value': 0}, {%s}]}".formatted(filter));
+
+    assertThat(answer.required("events")).hasSize(blockCount);
+    assertThat(retainedCount).hasValueBetween(1, 3);
   }
 
   /** Appends to a partition that the coordinator's node lacks. */

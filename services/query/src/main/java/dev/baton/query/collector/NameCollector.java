@@ -34,8 +34,29 @@ final class NameCollector implements Collector {
 
   private record NotFound(@Nullable String dataset, List<String> columns) {}
 
-  /** Saves the other collector from opening the block again. */
-  private record OpenedBlock(StoredBlock stored, Block openBlock) implements StoredBlock {
+  /**
+   * Saves the other collector from opening the block again during one step. That collector may keep
+   * this object, so the decoded parts of the block must not outlive the step.
+   */
+  private static final class OpenedBlock implements StoredBlock, AutoCloseable {
+    private final StoredBlock stored;
+    private @Nullable Block opened;
+
+    OpenedBlock(StoredBlock stored) {
+      this.stored = stored;
+      this.opened = stored.openBlock();
+    }
+
+    @Override
+    public Block openBlock() {
+      return opened == null ? stored.openBlock() : opened;
+    }
+
+    @Override
+    public void close() {
+      opened = null;
+    }
+
     @Override
     public BlockHeader header() {
       return stored.header();
@@ -82,12 +103,14 @@ final class NameCollector implements Collector {
 
   @Override
   public boolean addBlock(int partition, StoredBlock stored, RowSelection rows) {
-    StoredBlock block = stored;
     if (isUndecided()) {
-      block = new OpenedBlock(stored, stored.openBlock());
-      findNames(block.openBlock(), rows);
+      try (OpenedBlock block = new OpenedBlock(stored)) {
+        findNames(block.openBlock(), rows);
+        isDelegateScanning = isDelegateScanning && delegate.addBlock(partition, block, rows);
+      }
+    } else {
+      isDelegateScanning = isDelegateScanning && delegate.addBlock(partition, stored, rows);
     }
-    isDelegateScanning = isDelegateScanning && delegate.addBlock(partition, block, rows);
     return isDelegateScanning || isUndecided();
   }
 
