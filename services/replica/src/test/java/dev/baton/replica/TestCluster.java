@@ -87,7 +87,7 @@ public final class TestCluster implements RpcClient {
     return new NodeContext(
         info,
         dataDirectory,
-        new ClusterAccess(name, null, metadata, this, new SimpleMeterRegistry()),
+        new ClusterAccess(name, null, new NodeMetadata(metadata), this, new SimpleMeterRegistry()),
         null,
         router,
         new NodeHealth());
@@ -121,6 +121,11 @@ public final class TestCluster implements RpcClient {
         new Deletion(environmentId, "deleted", dataset, Map.of(0, endSequence), 0, null);
     putEntry(Tables.DELETIONS, deletion.key(), deletion);
     return deletion;
+  }
+
+  public void removeNode(String name) {
+    long version = metadata.readEntry(Tables.NODES, name).join().orElseThrow().version();
+    metadata.commit(List.of(Tables.NODES.delete(name, version))).join();
   }
 
   public void disconnectNode(String name) {

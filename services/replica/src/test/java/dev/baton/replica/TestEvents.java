@@ -8,8 +8,10 @@ import dev.baton.log.BatchId;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.Position;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.stream.LongStream;
 
 /** Batches whose rows carry their own sequence, and the comparison of a snapshot with the log. */
@@ -56,6 +58,31 @@ public final class TestEvents {
     log.appendBatch(
             partition, createBatch(environmentId, log.getEnd(partition).sequence(), eventCount), 0)
         .join();
+  }
+
+  /** Appends to partition 0 a batch whose events have {@code randomByteCount} random bytes each. */
+  public static void appendRandomEvents(
+      InMemoryPartitionedLog log,
+      int environmentId,
+      String dataset,
+      int eventCount,
+      int randomByteCount) {
+    long firstSequence = log.getEnd(0).sequence();
+    Random random = new Random(firstSequence);
+    byte[] randomBytes = new byte[randomByteCount];
+    BlockBuilder builder = new BlockBuilder();
+    builder.setDataset(dataset.getBytes(UTF_8), 0, dataset.length());
+    for (int row = 0; row < eventCount; row++) {
+      random.nextBytes(randomBytes);
+      byte[] payload = Base64.getEncoder().encode(randomBytes);
+      builder.beginRow();
+      builder.putLong(builder.resolveField(FIELD), firstSequence + row);
+      builder.putString(
+          builder.resolveField("payload".getBytes(UTF_8)), payload, 0, payload.length);
+      builder.endRow();
+    }
+    BatchId id = new BatchId(environmentId, firstSequence);
+    log.appendBatch(0, new Batch(id, environmentId, eventCount, builder.build()), 0).join();
   }
 
   /** Returns an environment's events in the log below {@code endSequence}. */

@@ -3,6 +3,7 @@ package dev.baton.replica.file;
 import dev.baton.block.Block;
 import dev.baton.block.BlockHeader;
 import dev.baton.common.CorruptDataException;
+import dev.baton.replica.RowAddresses;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +26,8 @@ final class DataFile implements AutoCloseable {
 
   /** Enough for a million environments. A damaged length must not exhaust the heap. */
   private static final int MAX_DIRECTORY_BYTES = 32 << 20;
+
+  final SettledBlocks settledBlocks = new SettledBlocks(this);
 
   private final FileInfo info;
   private final String path;
@@ -140,6 +143,25 @@ final class DataFile implements AutoCloseable {
             .filter(entry -> entry.endSequence() > fromSequence)
             .mapToLong(IndexEntry::sizeBytes)
             .sum();
+  }
+
+  /**
+   * Returns the size of the rows of {@code entry} that {@code kept} selects. It may encode them.
+   */
+  long measureKeptBytes(IndexEntry entry, EventFilter kept) {
+    FileBlock whole = new FileBlock(entry);
+    return kept.filterBlocks(List.of(whole)).stream()
+        .mapToLong(block ->
+            block.equals(whole)
+                ? entry.sizeBytes()
+                : IndexEntry.BYTES
+                    + block.readEncoded().length
+                    + block.readBatchAddresses().toBytes().length)
+        .sum();
+  }
+
+  RowAddresses readAddresses(IndexEntry entry) {
+    return new FileBlock(entry).readBatchAddresses();
   }
 
   List<IndexEntry> readIndex(int environmentId) {

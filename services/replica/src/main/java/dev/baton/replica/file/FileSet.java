@@ -4,11 +4,10 @@ import dev.baton.common.ConflictException;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.StoredBlock;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -70,42 +69,20 @@ public final class FileSet implements AutoCloseable {
       DataFile file = getFile(info);
       file.listEnvironmentIds()
           .forEach(id ->
-              sizes.merge(id, file.measureBytes(id, filters.apply(id).firstSequence()), Long::sum));
+              sizes.merge(
+                  id,
+                  file.settledBlocks.estimateBytes(id, filters.apply(id).firstSequence()),
+                  Long::sum));
     }
     return sizes;
   }
 
-  /**
-   * Returns an environment's row groups that end after {@code fromSequence}, in sequence order, and
-   * with times that never fall. Those of one time form runs of about {@code runBytes}. Reads
-   * indexes.
-   */
-  public List<StoredRun> listRuns(int environmentId, long fromSequence, long runBytes) {
-    NavigableMap<Long, Long> timesByEnd = new TreeMap<>();
-    manifest.arrivals().forEach(arrival -> timesByEnd.put(arrival.endSequence(), arrival.timeMs()));
-    manifest.files().stream()
-        .map(FileInfo::content)
-        .forEach(file -> timesByEnd.merge(file.endSequence(), file.arrivalTimeMs(), Math::min));
-    long earliestMs = Long.MAX_VALUE;
-    for (Map.Entry<Long, Long> entry : timesByEnd.descendingMap().entrySet()) {
-      earliestMs = Math.min(earliestMs, entry.getValue());
-      entry.setValue(earliestMs);
-    }
-    List<StoredRun> runs = new ArrayList<>();
-    for (FileInfo info : manifest.files()) {
-      for (IndexEntry block : getFile(info).readIndex(environmentId)) {
-        if (block.endSequence() > fromSequence) {
-          long timeMs = timesByEnd.ceilingEntry(block.endSequence()).getValue();
-          boolean extendsRun =
-              !runs.isEmpty()
-                  && runs.getLast().arrivalTimeMs() == timeMs
-                  && runs.getLast().sizeBytes() < runBytes;
-          long earlierBytes = extendsRun ? runs.removeLast().sizeBytes() : 0;
-          runs.add(new StoredRun(timeMs, block.endSequence(), earlierBytes + block.sizeBytes()));
-        }
-      }
-    }
-    return runs;
+  /** Returns the oldest file that a size limit cannot count until it is merged. Reads nothing. */
+  public Optional<FileInfo> findUnmergedFile() {
+    return manifest.files().stream()
+        .filter(info ->
+            info.content().level() == 0 && getFile(info).settledBlocks.isKnownToBeUnmerged())
+        .findFirst();
   }
 
   /** Returns false only if the environment has no event in {@code range}. Reads nothing. */

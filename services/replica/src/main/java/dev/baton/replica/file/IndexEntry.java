@@ -10,7 +10,7 @@ import java.util.List;
 record IndexEntry(
     long offset, int length, int addressLength, long endSequence, BlockHeader header) {
   private static final StoredFormat FORMAT = new StoredFormat("BIDX", 1);
-  private static final int BYTES = 48;
+  static final int BYTES = 48;
 
   /** Returns the space that the block, its addresses and this entry take. */
   long sizeBytes() {

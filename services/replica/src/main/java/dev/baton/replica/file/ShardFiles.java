@@ -79,6 +79,11 @@ public final class ShardFiles {
     return getCurrent().manifest();
   }
 
+  /** Returns {@link FileSet#findUnmergedFile} of the present files. */
+  public Optional<FileInfo> findUnmergedFile() {
+    return Optional.ofNullable(current).flatMap(FileSet::findUnmergedFile);
+  }
+
   /** Returns the latest damage that is neither repaired nor accepted. */
   public Optional<String> findDamage() {
     return Optional.ofNullable(damage);

@@ -52,6 +52,11 @@ public record ShardWriter(ShardFiles shard) {
         inputs.stream().mapToLong(FileInfo::sizeBytes).sum());
   }
 
+  /** Turns the batches of {@code file} into row groups, as an ordinary flush does. */
+  public void mergeBatches(FileInfo file, FileMerger merger) throws IOException {
+    rewriteFiles(List.of(file), merger, file.content(), file.sizeBytes());
+  }
+
   /**
    * Deletes the files below {@code sequence} without a record of that decision, as feature level 1
    * requires.
@@ -106,10 +111,12 @@ public record ShardWriter(ShardFiles shard) {
   private boolean tryEraseFrom(
       DataFile file, FileMerger merger, IntFunction<EventFilter> dueFilters) throws IOException {
     long storedBytes = file.listEnvironmentIds().mapToLong(id -> file.measureBytes(id, 0)).sum();
-    long keptBytes =
-        file.listEnvironmentIds()
-            .mapToLong(id -> file.measureBytes(id, shard.getFilter(id).firstSequence()))
-            .sum();
+    long keptBytes = 0;
+    for (int id : file.listEnvironmentIds().toArray()) {
+      long start = shard.getFilter(id).firstSequence();
+      file.settledBlocks.measureSuffix(id, start);
+      keptBytes += file.settledBlocks.measureBytes(id, start);
+    }
     IntFunction<EventFilter> filters =
         storedBytes - keptBytes >= MIN_FREED_SHARE * storedBytes ? shard::getFilter : dueFilters;
     if (file.listEnvironmentIds().allMatch(id -> file.passesFilter(id, filters.apply(id)))) {
@@ -158,6 +165,7 @@ public record ShardWriter(ShardFiles shard) {
     try (FileSet files = shard.acquireFiles()) {
       if (files.manifest().files().contains(written)) {
         appliedFilters.forEach(files.getFile(written)::recordPassedFilter);
+        files.getFile(written).settledBlocks.markMerged();
       }
     }
   }

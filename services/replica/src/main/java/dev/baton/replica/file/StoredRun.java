@@ -1,7 +1,7 @@
 package dev.baton.replica.file;
 
 /**
- * Consecutive row groups of one environment, which a size limit keeps or drops together.
+ * Consecutive events of one environment, which a size limit keeps or drops together.
  *
  * @param arrivalTimeMs all their events had arrived by then
  */

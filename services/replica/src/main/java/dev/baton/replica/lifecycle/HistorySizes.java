@@ -4,6 +4,7 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.HistoryStarts;
+import dev.baton.replica.file.SettledSizes;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.StoredRun;
 import dev.baton.transport.rpc.RpcMethod;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The sizes of the kept events, by partition. */
+/** The {@link SettledSizes} of the kept events, by partition. */
 record HistorySizes(Map<Integer, HistorySizes.Partition> partitions) {
   /** Asks for all sizes, and for the runs of {@code environmentIds}. */
   record Request(Set<Integer> environmentIds) {}
@@ -49,12 +50,12 @@ record HistorySizes(Map<Integer, HistorySizes.Partition> partitions) {
         ShardFiles shard = replica.files();
         HistoryStarts starts = decisions.getStarts(shard.partition());
         try (FileSet files = shard.acquireFiles()) {
-          Map<Integer, Long> sizes = files.measureBytes(shard::getFilter);
+          SettledSizes settled = new SettledSizes(files, shard::getFilter);
+          Map<Integer, Long> sizes = settled.measureBytes();
           Map<Integer, List<StoredRun>> runs = new TreeMap<>();
           sizes.forEach((id, sizeBytes) -> {
             if (request.environmentIds().contains(id)) {
-              long start = shard.getFilter(id).firstSequence();
-              runs.put(id, files.listRuns(id, start, sizeBytes / RUN_COUNT));
+              runs.put(id, settled.listRuns(id, sizeBytes / RUN_COUNT));
             }
           });
           long overheadBytes =

@@ -162,19 +162,20 @@ final class Maintenance {
 
   private Optional<PlannedRewrite> planMerge(
       Replica replica, List<FileInfo> files, MergePolicy policy) {
-    List<FileInfo> inputs =
-        replica.isPlaced() ? selectInputs(replica.files().partition(), files, policy) : List.of();
-    if (inputs.isEmpty()) {
+    if (!replica.isPlaced()) {
       return Optional.empty();
     }
-    long flushedFileCount = files.stream().filter(file -> file.content().level() == 0).count();
-    return replica.hasBacklog() && flushedFileCount < MAX_DEFERRED_FILE_COUNT
-        ? Optional.empty()
-        : Optional.of(
+    ShardFiles shard = replica.files();
+    List<FileInfo> inputs = selectInputs(shard.partition(), files, policy);
+    Optional<Rewrite> merge =
+        inputs.isEmpty()
+            ? shard.findUnmergedFile().map(file -> merger -> runBatchMerge(shard, file, merger))
+            : Optional.of(merger -> runMerge(shard, inputs, merger));
+    return merge
+        .map(rewrite ->
             new PlannedRewrite(
-                replica.files(),
-                flushedFileCount,
-                merger -> runMerge(replica.files(), inputs, merger)));
+                shard, files.stream().filter(file -> file.content().level() == 0).count(), rewrite))
+        .filter(planned -> !replica.hasBacklog() || planned.priority() >= MAX_DEFERRED_FILE_COUNT);
   }
 
   /** Selects anew only after a commit has changed the shard's files. */
@@ -219,6 +220,12 @@ final class Maintenance {
       erasedStates.put(shard.partition(), state);
     }
     failedErasures.remove(shard.partition());
+  }
+
+  private void runBatchMerge(ShardFiles shard, FileInfo file, FileMerger merger)
+      throws IOException {
+    failedErasures.remove(shard.partition());
+    new ShardWriter(shard).mergeBatches(file, merger);
   }
 
   private void runMerge(ShardFiles shard, List<FileInfo> inputs, FileMerger merger)

@@ -2,6 +2,8 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.CommitPlan;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
@@ -11,10 +13,14 @@ import dev.baton.node.ClusterAccess;
 import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +32,7 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
   /** By decimal partition. Any replica may raise a start. */
   static final Table<HistoryStarts> STARTS = new Table<>("history-starts", HistoryStarts.class, 0);
 
-  private record Key(int partition, int environmentId) {}
+  record Key(int partition, int environmentId) {}
 
   private final MetadataStore metadata;
   private final TableCache<HistoryStarts> starts;
@@ -85,26 +91,57 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
   }
 
   /**
-   * Records those of the {@code planned} starts, by partition, that are above the recorded ones.
+   * Returns whether no deletion has arrived since {@link #copyDeletionFilters} returned {@code
+   * copy}.
    */
-  CompletableFuture<?> recordRaisedStarts(Map<Integer, HistoryStarts> planned) {
-    return Futures.collectAll(
-        planned.entrySet().stream()
-            .filter(entry -> !getStarts(entry.getKey()).includes(entry.getValue()))
-            .map(entry -> recordStarts(entry.getKey(), entry.getValue()))
-            .toList());
+  boolean hasDeletionFilters(Map<Key, EventFilter> copy) {
+    return deletionFilters.equals(copy);
   }
 
-  CompletableFuture<Versioned<HistoryStarts>> recordStarts(int partition, HistoryStarts raised) {
-    return metadata.updateEntry(
-        STARTS,
-        Table.formatKey(partition),
-        stored -> {
-          HistoryStarts merged = stored.orElse(HistoryStarts.NONE).mergeWith(raised);
-          Map<Integer, Long> undeleted = new TreeMap<>(merged.environmentStarts());
-          undeleted.keySet().removeIf(id -> isDeleted(partition, id));
-          return new HistoryStarts(merged.firstSequence(), undeleted);
-        });
+  /** Returns a copy of the filters of all deletions. */
+  Map<Key, EventFilter> copyDeletionFilters() {
+    return Map.copyOf(deletionFilters);
+  }
+
+  /**
+   * Records those of the {@code planned} starts, by partition, that are above the recorded ones.
+   * With refreshed caches, {@code listChecks} takes the IDs of a partition's affected environments,
+   * and returns the conditions of its commit, or throws if the decision is outdated.
+   */
+  CompletableFuture<?> recordRaisedStarts(
+      Map<Integer, HistoryStarts> planned, Function<Set<Integer>, List<Change>> listChecks) {
+    List<Map.Entry<Integer, HistoryStarts>> raised =
+        planned.entrySet().stream()
+            .filter(entry -> !getStarts(entry.getKey()).includes(entry.getValue()))
+            .toList();
+    return raised.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : metadata
+            .refreshCaches()
+            .thenCompose(_ ->
+                Futures.collectAll(
+                    raised.stream()
+                        .map(entry -> recordStarts(entry.getKey(), entry.getValue(), listChecks))
+                        .toList()));
+  }
+
+  private CompletableFuture<Versioned<HistoryStarts>> recordStarts(
+      int partition, HistoryStarts raised, Function<Set<Integer>, List<Change>> listChecks) {
+    return metadata.commitPlanned(() ->
+        metadata
+            .readEntry(STARTS, partition)
+            .thenApply(entry -> {
+              Versioned<HistoryStarts> stored =
+                  entry.orElse(new Versioned<>(HistoryStarts.NONE, Versioned.ABSENT));
+              HistoryStarts merged = stored.value().mergeWith(raised);
+              Map<Integer, Long> undeleted = new TreeMap<>(merged.environmentStarts());
+              undeleted.keySet().removeIf(id -> isDeleted(partition, id));
+              HistoryStarts result = new HistoryStarts(merged.firstSequence(), undeleted);
+              List<Change> changes =
+                  new ArrayList<>(listChecks.apply(raised.environmentStarts().keySet()));
+              changes.add(STARTS.put(partition, result, stored.version()));
+              return new CommitPlan<>(changes, result);
+            }));
   }
 
   EventFilter getDeletionFilter(int partition, int environmentId) {

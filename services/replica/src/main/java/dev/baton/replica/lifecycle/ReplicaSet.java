@@ -101,8 +101,7 @@ public final class ReplicaSet implements Shards {
             replicas.values(),
             limits,
             localLimit,
-            new SizeEnforcer(node, context, replicas.values(), limits, localLimit),
-            node.cluster().awaitTable(Tables.ENVIRONMENTS));
+            new SizeEnforcer(node, context, replicas.values(), limits, localLimit));
     maintenance = new Maintenance(context, replicas.values());
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());

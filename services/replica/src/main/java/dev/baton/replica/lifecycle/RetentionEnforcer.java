@@ -2,9 +2,6 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.EventLoop;
 import dev.baton.common.RepeatedStep;
-import dev.baton.metadata.TableCache;
-import dev.baton.metadata.registry.Environment;
-import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
@@ -16,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Applies the {@link RetentionPolicy} to a node's placed replicas, records its decisions, and
@@ -38,7 +34,6 @@ final class RetentionEnforcer {
   private final RepeatedStep step;
   private final RepeatedStep sizeStep;
   private final Map<Integer, WriterClock> writerClocks = new HashMap<>();
-  private final Map<String, Environment> limitedEnvironments = new ConcurrentSkipListMap<>();
 
   /** Works on {@code replicas}, which is a live view. */
   RetentionEnforcer(
@@ -46,8 +41,7 @@ final class RetentionEnforcer {
       Collection<Replica> replicas,
       AgreedLimits limits,
       LocalSizeLimit localLimit,
-      SizeEnforcer sizes,
-      TableCache<Environment> environments) {
+      SizeEnforcer sizes) {
     this.context = context;
     this.loop = context.loop();
     this.replicas = replicas;
@@ -56,24 +50,13 @@ final class RetentionEnforcer {
     this.publication =
         new RepeatedStep(loop, "publish the retention limits", limits::publishLimits);
     this.step = new RepeatedStep(loop, "apply the retention limits", this::startRound);
-    this.sizeStep =
-        new RepeatedStep(
-            loop, "apply the size limits", () -> sizes.applyLimits(limitedEnvironments.values()));
-    environments.addListener(key ->
-        limitedEnvironments.compute(
-            key,
-            (_, _) ->
-                environments
-                    .getValue(key)
-                    .filter(
-                        environment -> !environment.resolveLimits().equals(EnvironmentLimits.NONE))
-                    .orElse(null)));
+    this.sizeStep = new RepeatedStep(loop, "apply the size limits", sizes::applyLimits);
   }
 
   void startDueWork() {
     publication.runIfDue(INTERVAL_MS);
     sizeStep.runIfDue(SIZE_INTERVAL_MS);
-    if (context.settings().hasLimit() || !limitedEnvironments.isEmpty()) {
+    if (limits.hasLimit()) {
       step.runIfDue(INTERVAL_MS);
     }
   }
@@ -87,18 +70,20 @@ final class RetentionEnforcer {
             shard
                 .findManifest()
                 .ifPresent(manifest -> timesMs.put(shard, estimateTimeMs(manifest))));
+    AgreedLimits.Snapshot used = limits.takeSnapshot();
     Map<Integer, HistoryStarts> planned = new TreeMap<>();
     return DiskTask.submitTask(
-            context.runtime().diskExecutor(), () -> planned.putAll(applyPolicy(timesMs)))
-        .thenCompose(_ -> context.decisions().recordRaisedStarts(planned));
+            context.runtime().diskExecutor(), () -> planned.putAll(applyPolicy(timesMs, used)))
+        .thenCompose(_ ->
+            context.decisions().recordRaisedStarts(planned, ids -> limits.listChecks(used, ids)));
   }
 
   /**
    * Returns the decisions to record. At feature level 1 it drops files at once instead. Runs on a
    * disk thread.
    */
-  private Map<Integer, HistoryStarts> applyPolicy(Map<ShardFiles, Long> timesMs)
-      throws IOException {
+  private Map<Integer, HistoryStarts> applyPolicy(
+      Map<ShardFiles, Long> timesMs, AgreedLimits.Snapshot used) throws IOException {
     Map<Integer, RetentionPolicy.Shard> shards = new TreeMap<>();
     try {
       timesMs.forEach((shard, timeMs) ->
@@ -106,8 +91,8 @@ final class RetentionEnforcer {
               shard.partition(),
               new RetentionPolicy.Shard(shard.acquireFiles(), shard::getFilter, timeMs)));
       if (timesMs.keySet().stream().allMatch(ShardFiles::recordsHistory)) {
-        return new RetentionPolicy(limits.computeLimits())
-            .planStarts(shards, limitedEnvironments.values());
+        return new RetentionPolicy(used.settings())
+            .planStarts(shards, used.environments().values());
       }
       Map<Integer, Long> sizes = new HashMap<>();
       shards.forEach(

@@ -1,11 +1,17 @@
 package dev.baton.replica.lifecycle;
 
+import dev.baton.common.ConflictException;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
+import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.HistoryStarts;
+import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.StoredRun;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +37,10 @@ final class SizeEnforcer {
   private final LocalSizeLimit localLimit;
   private final FeatureGate features;
   private final Map<String, String> ownZone;
-  private volatile long localBytes;
+  private final MetadataStore metadata;
+
+  /** The deletions that this node had at the start of the previous decision. */
+  private volatile Map<RecordedDecisions.Key, EventFilter> previousDeletions = Map.of();
 
   /** Works on {@code replicas}, which is a live view. */
   SizeEnforcer(
@@ -45,34 +54,50 @@ final class SizeEnforcer {
     this.replicas = replicas;
     this.limits = limits;
     features = node.cluster().watchFeatures();
+    metadata = node.cluster().metadata();
     ownZone = Map.of(node.self().name(), node.self().zone());
     node.rpc().addMethod(HistorySizes.METHOD, this::measureLocalReplicas);
     node.health().addConditionSource(this::listConditions);
   }
 
-  /** Makes one decision. {@code environments} are those that have limits. */
-  CompletableFuture<?> applyLimits(Collection<Environment> environments) {
+  /**
+   * Makes one decision. Calls must be further apart than the lag that {@link
+   * MetadataStore#areCachesCurrent} allows, so that each measured replica has the deletions which
+   * this node had at the previous call.
+   */
+  CompletableFuture<?> applyLimits() {
     return features.isEnabled(Feature.CLUSTER_WIDE_RETENTION)
-        ? recordDecision(environments, true)
-        : localLimit
-            .measureRemotePartitions()
-            .thenCompose(_ -> recordDecision(environments, false));
+        ? recordDecision(true)
+        : localLimit.measureRemotePartitions().thenCompose(_ -> recordDecision(false));
   }
 
-  private CompletableFuture<?> recordDecision(
-      Collection<Environment> environments, boolean includesPeers) {
+  private CompletableFuture<?> recordDecision(boolean includesPeers) {
+    AgreedLimits.Snapshot used = limits.takeSnapshot();
+    Collection<Environment> environments = used.environments().values();
     boolean hasLimit =
-        limits.computeLimits().maxBytes() > 0
+        used.settings().maxBytes() > 0
             || environments.stream()
                 .anyMatch(each -> each.resolveLimits().maxStoredBytes() != null);
     if (!hasLimit || !features.isEnabled(Feature.REPLICA_HISTORY)) {
       return CompletableFuture.completedFuture(null);
     }
+    RecordedDecisions decisions = context.decisions();
+    Map<RecordedDecisions.Key, EventFilter> sharedDeletions = previousDeletions;
+    Map<RecordedDecisions.Key, EventFilter> deletions = decisions.copyDeletionFilters();
+    previousDeletions = deletions;
     Function<Set<Integer>, CompletableFuture<SizePolicy.Plan>> planReductions =
         environmentIds ->
-            measureHistory(environmentIds, includesPeers)
+            measureHistory(environmentIds, includesPeers, sharedDeletions)
                 .thenApply(history ->
-                    createPolicy(history, includesPeers).planReductions(history, environments));
+                    createPolicy(used, history, includesPeers)
+                        .planReductions(history, environments));
+    Function<Set<Integer>, List<Change>> listChecks =
+        environmentIds -> {
+          if (!decisions.hasDeletionFilters(deletions)) {
+            throw new ConflictException("events were deleted during the measurement");
+          }
+          return limits.listChecks(used, environmentIds);
+        };
     // Only the environments that must shrink have their runs measured.
     return planReductions
         .apply(Set.of())
@@ -80,12 +105,13 @@ final class SizeEnforcer {
             plan.environmentIds().isEmpty()
                 ? CompletableFuture.completedFuture(plan)
                 : planReductions.apply(plan.environmentIds()))
-        .thenCompose(plan -> context.decisions().recordRaisedStarts(plan.starts()));
+        .thenCompose(plan -> decisions.recordRaisedStarts(plan.starts(), listChecks));
   }
 
-  private SizePolicy createPolicy(HistorySizes history, boolean includesPeers) {
+  private SizePolicy createPolicy(
+      AgreedLimits.Snapshot used, HistorySizes history, boolean includesPeers) {
     if (includesPeers) {
-      return new SizePolicy(limits.computeLimits(), limits.collectZones());
+      return new SizePolicy(used.settings(), used.zones());
     }
     Map<Integer, Long> sizes = new HashMap<>();
     history.partitions().forEach((partition, each) -> sizes.put(partition, each.sumBytes()));
@@ -95,6 +121,12 @@ final class SizeEnforcer {
   /** Reports an excess that neither a flush nor the wait for the next decision explains. */
   private List<NodeCondition> listConditions() {
     long maxBytes = limits.computeLimits().maxBytes();
+    long localBytes =
+        replicas.stream()
+            .filter(Replica::isServing)
+            .flatMap(replica -> replica.files().findManifest().stream())
+            .mapToLong(Manifest::sizeBytes)
+            .sum();
     return maxBytes == 0 || localBytes - maxBytes / 10 <= maxBytes
         ? List.of()
         : List.of(
@@ -104,19 +136,23 @@ final class SizeEnforcer {
                     .formatted(localBytes, maxBytes)));
   }
 
+  /**
+   * A node that is cut off from the controllers reports nothing, because it may lack a deletion.
+   */
   private CompletableFuture<HistorySizes> measureLocalReplicas(HistorySizes.Request request) {
     return CompletableFuture.supplyAsync(
-        () -> {
-          HistorySizes sizes = HistorySizes.measureReplicas(replicas, context.decisions(), request);
-          localBytes = sizes.sumBytes();
-          return sizes;
-        },
+        () ->
+            metadata.areCachesCurrent()
+                ? HistorySizes.measureReplicas(replicas, context.decisions(), request)
+                : new HistorySizes(Map.of()),
         context.runtime().diskExecutor());
   }
 
   /** Completes on a disk thread, with the larger current replica of each partition. */
   private CompletableFuture<HistorySizes> measureHistory(
-      Set<Integer> environmentIds, boolean includesPeers) {
+      Set<Integer> environmentIds,
+      boolean includesPeers,
+      Map<RecordedDecisions.Key, EventFilter> sharedDeletions) {
     HistorySizes.Request request = new HistorySizes.Request(environmentIds);
     Map<Integer, HistoryStarts> knownStarts = context.decisions().collectStarts();
     CompletableFuture<List<HistorySizes>> remote =
@@ -130,7 +166,7 @@ final class SizeEnforcer {
               Map<Integer, HistorySizes.Partition> partitions = new TreeMap<>();
               Stream.concat(Stream.of(local), others.stream())
                   .flatMap(reply -> reply.partitions().entrySet().stream())
-                  // A node that is cut off from the controllers still counts dropped events.
+                  // A node that lacks the latest decision still counts dropped events.
                   .filter(entry ->
                       entry
                           .getValue()
@@ -139,7 +175,7 @@ final class SizeEnforcer {
                   .forEach(entry ->
                       partitions.merge(
                           entry.getKey(),
-                          omitDeleted(entry.getKey(), entry.getValue()),
+                          omitDeleted(entry.getKey(), entry.getValue(), sharedDeletions),
                           BinaryOperator.maxBy(
                               Comparator.comparingLong(HistorySizes.Partition::sumBytes))));
               return new HistorySizes(partitions);
@@ -147,10 +183,20 @@ final class SizeEnforcer {
             context.runtime().diskExecutor());
   }
 
-  private HistorySizes.Partition omitDeleted(int partition, HistorySizes.Partition reported) {
+  /** Omits the environments that have a deletion which the reporting node may lack. */
+  private HistorySizes.Partition omitDeleted(
+      int partition,
+      HistorySizes.Partition reported,
+      Map<RecordedDecisions.Key, EventFilter> sharedDeletions) {
     Map<Integer, Long> sizes = new HashMap<>(reported.sizes());
-    sizes.keySet().removeIf(id -> context.decisions().isDeleted(partition, id));
-    return new HistorySizes.Partition(
-        reported.starts(), reported.overheadBytes(), sizes, reported.runs());
+    sizes
+        .keySet()
+        .removeIf(id ->
+            !sharedDeletions
+                .getOrDefault(new RecordedDecisions.Key(partition, id), EventFilter.ALL)
+                .equals(context.decisions().getDeletionFilter(partition, id)));
+    Map<Integer, List<StoredRun>> runs = new HashMap<>(reported.runs());
+    runs.keySet().retainAll(sizes.keySet());
+    return new HistorySizes.Partition(reported.starts(), reported.overheadBytes(), sizes, runs);
   }
 }

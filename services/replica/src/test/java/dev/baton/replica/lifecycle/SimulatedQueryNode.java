@@ -9,6 +9,7 @@ import dev.baton.metadata.registry.Deletion;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.StorageMethods;
+import dev.baton.replica.NodeMetadata;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.StoredBlock;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * A query node's production replicas on a simulated process and disk. It restarts after a crash.
@@ -51,6 +53,9 @@ final class SimulatedQueryNode {
 
   /** The longest time that an ordinary flush waits for the CPU. */
   long flushDelayMs = 50;
+
+  /** While set, merges, erasures and verifications wait for the CPU. */
+  boolean areMergesBlocked;
 
   private final Simulation simulation;
   private final TestCluster cluster;
@@ -128,6 +133,10 @@ final class SimulatedQueryNode {
     return cluster.call(context.self().rpcEndpoint(), method, request, 0).join();
   }
 
+  NodeMetadata metadata() {
+    return (NodeMetadata) context.cluster().metadata();
+  }
+
   ReplicaSet replicas() {
     return replicas;
   }
@@ -183,7 +192,7 @@ final class SimulatedQueryNode {
                   createExecutor(50),
                   createExecutor(flushDelayMs),
                   1,
-                  createExecutor(3_000),
+                  createExecutor(3_000, () -> areMergesBlocked),
                   1,
                   createExecutor(1_000),
                   bufferBytes,
@@ -204,16 +213,31 @@ final class SimulatedQueryNode {
     }
   }
 
-  /** A peer blocks on its call, so the work for a call runs at once. */
   private Executor createExecutor(long maxDelayMs) {
+    return createExecutor(maxDelayMs, () -> false);
+  }
+
+  /** A peer blocks on its call, so the work for a call runs at once. */
+  private Executor createExecutor(long maxDelayMs, BooleanSupplier isBlocked) {
     SimulatedProcess owner = process;
     return task -> {
       if (cluster.isCallActive()) {
         task.run();
       } else {
-        owner.schedule(simulation.random().nextLong(maxDelayMs), () -> runUntilCrash(task));
+        owner.schedule(
+            simulation.random().nextLong(maxDelayMs),
+            () -> runWhenUnblocked(owner, isBlocked, task));
       }
     };
+  }
+
+  private static void runWhenUnblocked(
+      SimulatedProcess owner, BooleanSupplier isBlocked, Runnable task) {
+    if (isBlocked.getAsBoolean()) {
+      owner.schedule(1_000, () -> runWhenUnblocked(owner, isBlocked, task));
+    } else {
+      runUntilCrash(task);
+    }
   }
 
   private static void runUntilCrash(Runnable task) {
