@@ -19,7 +19,7 @@ BASE_PORT = 9700
 # Long enough for a flush, a job snapshot and a trim.
 SETTLE_SECONDS = 75
 CONSUMER_FILE = "data/archive.jsonl"
-FEATURE_LEVELS = {"0.1.0": 1, "6ae9c69": 2}
+FEATURE_LEVELS = {"0.1.0": 1, "6ae9c69": 2, "d2bc3f6c": 3}
 
 
 class Cluster:
@@ -134,6 +134,16 @@ def store_level_2_formats(cluster: Cluster) -> None:
     send_events(expiring, "expired")
 
 
+def send_wide_events(cluster: Cluster) -> None:
+    """Stores a block with flat columns, and one with a paged directory."""
+    for event_count, field_count in [(4, 400), (80, 600)]:
+        events = [
+            {"data": {f"app.f{n}": row + n if n % 2 else f"v{row % 3}" for n in range(field_count)}}
+            for row in range(event_count)
+        ]
+        cluster.send_request("ingest", "/1/batch/many-fields", events)
+
+
 def evacuate_blue(cluster: Cluster) -> None:
     """The stopped consumer makes the writer copy blue's segment to green."""
     servers = [f"blue-{index}" for index in (1, 2, 3)]
@@ -158,6 +168,8 @@ def fill_cluster(cluster: Cluster, feature_level: int) -> list[str]:
     send_events(cluster, "trimmed")
     if feature_level >= 2:
         store_level_2_formats(cluster)
+    if feature_level >= 3:
+        send_wide_events(cluster)
     cluster.run_command("switch start green --partitions 1")
     cluster.run_consumer(SETTLE_SECONDS)
     if feature_level >= 2:
@@ -167,6 +179,8 @@ def fill_cluster(cluster: Cluster, feature_level: int) -> list[str]:
     cluster.run_command("local start")
     time.sleep(SETTLE_SECONDS / 3)
     send_events(cluster, "unflushed")
+    if feature_level >= 3:
+        send_wide_events(cluster)
     # Over 2 MiB as a block, so that the log stores fragments.
     values = [0, 2**62 + 1, 1, -(2**62)]
     wide = [{"data": {f"f{n}": values[row % 4] for n in range(300)}} for row in range(1000)]

@@ -30,7 +30,7 @@ class StoredFormatsIT {
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "6ae9c69"})
+  @ValueSource(strings = {"0.1.0", "6ae9c69", "d2bc3f6c"})
   void opensEverythingThatTheReleaseStored(String version) throws Exception {
     Path directory = cluster.getDirectory();
     String archive = "../releases/" + version + ".tar.xz";
