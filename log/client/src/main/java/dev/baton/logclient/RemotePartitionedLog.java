@@ -19,6 +19,7 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
 import dev.baton.log.map.FencedLog;
+import dev.baton.log.read.LargeBatchBudget;
 import dev.baton.log.read.PartitionReader;
 import dev.baton.log.read.ReadAheadBudget;
 import dev.baton.log.read.ReadScheduler;
@@ -94,7 +95,8 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
             new TailPoller(loop, transport, directory, readerLookup),
             this::readRetainedRecords,
             new ReadScheduler(loop),
-            new ReadAheadBudget(MemoryPool.READ_AHEAD.limitBytes()));
+            new ReadAheadBudget(MemoryPool.READ_AHEAD.limitBytes()),
+            new LargeBatchBudget(loop, MemoryPool.READ_AHEAD.limitBytes()));
     this.routeSubscription =
         routes.addListener(key ->
             loop.execute(() ->

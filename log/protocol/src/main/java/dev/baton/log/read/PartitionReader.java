@@ -49,12 +49,14 @@ public final class PartitionReader implements PartitionCursor {
   private final SegmentChain chain;
   private final RecordFetcher fetcher;
   private final DeadlineTimer timer;
+  private final LargeBatchBudget.Reservation reservation;
   private Cancellable subscription = () -> {};
   private @Nullable CompletableFuture<ReadResult> pendingRead;
   private @Nullable RuntimeException terminalFailure;
   private Checkpoint deliveredCheckpoint;
   private long deliveredFreshAsOfMs = ReadResult.NEVER_FRESH;
   private boolean isCallInFlight;
+  private boolean isLargeBatchComplete;
   private long failureCount;
   private long idleResultMs;
   private long nextCallMs;
@@ -78,6 +80,7 @@ public final class PartitionReader implements PartitionCursor {
             chain,
             hasPriority ? SegmentStore.MAX_RECORD_BYTES : ReadScheduler.MAX_READ_BYTES);
     this.timer = new DeadlineTimer(loop, () -> runStep(() -> {}));
+    this.reservation = context.largeBatchBudget().new Reservation(() -> runStep(() -> {}));
     this.deliveredCheckpoint = from;
     this.nextCallMs = loop.monotonicMs();
 
@@ -95,6 +98,10 @@ public final class PartitionReader implements PartitionCursor {
       }
       runStep(() -> {
         pendingRead = read;
+        if (isLargeBatchComplete && prefix.checkpoint().equals(deliveredCheckpoint)) {
+          isLargeBatchComplete = false;
+          reservation.releaseBytes();
+        }
         idleResultMs = loop.monotonicMs() + IDLE_RESULT_MS;
       });
     });
@@ -124,6 +131,8 @@ public final class PartitionReader implements PartitionCursor {
       event.run();
       if (pendingRead != null) {
         serveRead(pendingRead);
+      } else if (reservation.isHeld()) {
+        continueLargeBatch();
       }
     } catch (LogMismatchException | UnsupportedVersionException failure) {
       stopReading(failure);
@@ -145,14 +154,25 @@ public final class PartitionReader implements PartitionCursor {
         || freshAsOfMs > deliveredFreshAsOfMs
         || nowMs >= idleResultMs) {
       pendingRead = null;
+      reservation.leaveQueue();
       deliveredCheckpoint = prefix.checkpoint();
       deliveredFreshAsOfMs = freshAsOfMs;
       read.complete(prefix.takeResult(freshAsOfMs));
       return;
     }
     timer.runNoLaterThan(nowMs + RETRY_DELAY_MS);
-    if (!isCallInFlight && nowMs >= nextCallMs) {
+    if (!isCallInFlight && nowMs >= nextCallMs && reservation.tryAcquire()) {
       startNextCall(!hasPriority && nowMs - freshAsOfMs > CATCH_UP_STALENESS_MS);
+    }
+  }
+
+  /** Other readers may wait for the reservation, so its batch does not wait for the next read. */
+  private void continueLargeBatch() {
+    if (prefix.hasUnfinishedBatch()
+        && prefix.checkpoint().equals(deliveredCheckpoint)
+        && !isCallInFlight
+        && loop.monotonicMs() >= nextCallMs) {
+      startNextCall(true);
     }
   }
 
@@ -215,15 +235,32 @@ public final class PartitionReader implements PartitionCursor {
   private void readRecords(Segment segment, long endOffset, boolean isCatchingUp) {
     awaitCall(
         fetcher.fetchRecords(segment, prefix.nextOffset(), endOffset, isCatchingUp),
-        records -> records.forEach(record -> applyRecord(segment.id(), record)));
+        records -> {
+          for (SegmentRecord record : records) {
+            if (!applyRecord(segment.id(), record)) {
+              fetcher.releaseMemory();
+              break;
+            }
+          }
+        });
   }
 
-  private void applyRecord(SegmentId segment, SegmentRecord stored) {
+  /** Returns false if the record starts a batch that must wait for memory, and be read again. */
+  private boolean applyRecord(SegmentId segment, SegmentRecord stored) {
     LogRecord record = RecordCodec.decodeRecord(segment, stored);
+    // Jobs read the system partition in order to finish the batches of others, so it never waits.
+    if (record instanceof LogRecord.Fragment fragment && !hasPriority) {
+      isLargeBatchComplete = fragment.isLast();
+      if (!prefix.hasUnfinishedBatch() && !reservation.requestBytes(fragment.payloadLength())) {
+        return false;
+      }
+      reservation.restartTimeout(isLargeBatchComplete);
+    }
     prefix.applyRecord(segment, stored.offset(), record);
     if (record instanceof LogRecord.Marker marker) {
       chain.followMarker(marker.successor());
     }
+    return true;
   }
 
   /**
@@ -282,6 +319,8 @@ public final class PartitionReader implements PartitionCursor {
     terminalFailure = failure;
     subscription.cancel();
     timer.cancel();
+    reservation.leaveQueue();
+    reservation.releaseBytes();
     fetcher.releaseMemory();
     chain.disconnectBelow(Integer.MAX_VALUE);
     if (pendingRead != null) {

@@ -12,4 +12,5 @@ public record ReaderContext(
     TailSource tails,
     RetainedRecordSource retainedRecords,
     ReadScheduler scheduler,
-    ReadAheadBudget readAheadBudget) {}
+    ReadAheadBudget readAheadBudget,
+    LargeBatchBudget largeBatchBudget) {}

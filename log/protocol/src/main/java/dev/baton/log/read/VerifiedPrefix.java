@@ -49,6 +49,10 @@ final class VerifiedPrefix {
     return nextOffset;
   }
 
+  boolean hasUnfinishedBatch() {
+    return unfinishedPayload != null;
+  }
+
   /** Returns what was read since the previous call. */
   ReadResult takeResult(long freshAsOfMs) {
     ReadResult result =
