@@ -327,6 +327,20 @@ class RuleApiTest {
     createRule("/1/triggers/api", TRIGGER);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'breakdowns': ['tag\\ud83d', 'tag\\ud83e']",
+        "'calculations': [{'op': 'COUNT', 'name': '\\ud83d'}, {'op': 'COUNT', 'name': '\\ud83e'}], 'formulas': [{'name': 'a', 'expression': '1'}]",
+        "'filters': [{'column': 'a', 'op': 'matches', 'value': '[\\udc00-\\ue000]'}]"
+      })
+  void refusesARuleThatIsInvalidOnceItsSurrogatesAreReplaced(String queryFields) {
+    String body =
+        "{'name': 'a', 'threshold': {'op': '>', 'value': 1}, 'query': {%s}}".formatted(queryFields);
+    sendRequest("POST", "/1/triggers/api", body.replace('\'', '"'), 400);
+    assertThat(metadata.readTable(RuleGroup.TABLE).join()).isEmpty();
+  }
+
   private void setFeatureLevel(int level) {
     metadata
         .updateEntry(

@@ -7,6 +7,7 @@ import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.jobs.state.JobCodec;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.ParserPool;
 import dev.baton.scan.Filter;
@@ -21,7 +22,10 @@ public record RuleValidator(
         parsers.runParser(
             environment.id(),
             checkDeadline -> {
-              RuleSpec parsed = Json.parse(json, type);
+              RuleSpec parsed = JobCodec.toStoredForm(Json.parse(json, type), type);
+              if (parsed instanceof TriggerSpec trigger) {
+                trigger.query().checkNames();
+              }
               parsed
                   .toMeasurement(dataset)
                   .streamFilters()

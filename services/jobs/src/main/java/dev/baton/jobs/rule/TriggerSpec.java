@@ -73,7 +73,6 @@ public record TriggerSpec(
         calculations = List.of(Calculation.COUNT);
       }
       calculations.forEach(Aggregate::checkCalculation);
-      requireDistinct(calculations.stream().map(Calculation::toString).toList(), "calculations");
       formulas = Specifications.copyList(formulas, "formulas", 1);
       if (!formulas.isEmpty()) {
         var _ = formulas.getFirst().compile(calculations);
@@ -85,7 +84,6 @@ public record TriggerSpec(
       }
       formulas = formulas.isEmpty() ? null : formulas;
       breakdowns = Specifications.copyList(breakdowns, "breakdowns", MAX_BREAKDOWN_COUNT);
-      requireDistinct(breakdowns, "breakdowns");
       breakdowns = breakdowns.isEmpty() ? null : breakdowns;
       filters = RuleFields.copyFilters(filters, "filters");
       filterCombination = Objects.requireNonNullElse(filterCombination, FilterCombination.AND);
@@ -95,6 +93,15 @@ public record TriggerSpec(
               "time_range",
               1,
               366 * RuleFields.SECONDS_PER_DAY);
+    }
+
+    /**
+     * Refuses a user's repeated names. The constructor accepts them, because logged rules may have
+     * some.
+     */
+    public void checkNames() {
+      requireDistinct(calculations.stream().map(Calculation::toString).toList(), "calculations");
+      requireDistinct(Objects.requireNonNullElse(breakdowns, List.of()), "breakdowns");
     }
   }
 

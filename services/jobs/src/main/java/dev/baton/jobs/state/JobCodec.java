@@ -57,6 +57,17 @@ public final class JobCodec {
     return payloads;
   }
 
+  /**
+   * Returns {@code value} as the job nodes will decode it, or throws {@code InvalidInputException}.
+   */
+  public static <T> T toStoredForm(T value, Class<? extends T> type) {
+    try {
+      return Json.parse(MAPPER, MAPPER.writeValueAsBytes(value), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   static JobRecord decodeFragments(List<byte[]> fragments) {
     return decodeValue(
         new SequenceInputStream(
