@@ -32,13 +32,13 @@ class UpgradeTest {
   @Test
   void nodeThatWasTakenBackBlocksAgain() {
     SupportedLevel.reportLevel(metadata, "query-1", registerNode("query-1"));
-    assertThat(upgrade.readStatus()).isEqualTo(new UpgradeStatus(1, 3, List.of()));
+    assertThat(upgrade.readStatus()).isEqualTo(new UpgradeStatus(1, 4, List.of()));
 
     registerNode("query-1");
-    assertThat(upgrade.raiseLevel()).isEqualTo(new UpgradeStatus(1, 3, List.of("query-1")));
+    assertThat(upgrade.raiseLevel()).isEqualTo(new UpgradeStatus(1, 4, List.of("query-1")));
 
     SupportedLevel.reportLevel(metadata, "query-1", registerNode("query-1"));
-    UpgradeStatus finalized = new UpgradeStatus(3, 3, List.of());
+    UpgradeStatus finalized = new UpgradeStatus(4, 4, List.of());
     assertThat(List.of(upgrade.raiseLevel(), upgrade.raiseLevel(), upgrade.readStatus()))
         .containsOnly(finalized);
   }
@@ -52,7 +52,7 @@ class UpgradeTest {
     assertThat(upgrade.readStatus().blockedBy()).isEmpty();
 
     metadata.updateEntry(Tables.CONSUMERS, "user:archive", Optional::orElseThrow);
-    assertThat(upgrade.raiseLevel()).isEqualTo(new UpgradeStatus(1, 3, List.of("user:archive")));
+    assertThat(upgrade.raiseLevel()).isEqualTo(new UpgradeStatus(1, 4, List.of("user:archive")));
   }
 
   private Versioned<NodeInfo> registerNode(String name) {

@@ -81,7 +81,7 @@ class UpgradeIT {
 
     assertThat(
             cluster.runCommand("upgrade", "finalize", "--dir=" + cluster.getDirectory()).output())
-        .contains("at feature level 3");
+        .contains("at feature level 4");
     assertThat(printStatus()).doesNotContain("not finalized");
     boolean isOnBlue = cluster.admin().getPartition(0).path("log_cluster").asText().equals("blue");
     cluster.admin().runSwitch(isOnBlue ? "green" : "blue");
