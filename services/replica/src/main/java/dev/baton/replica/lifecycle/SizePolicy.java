@@ -8,22 +8,22 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Decides which events {@code replica_max_bytes} and {@code max_stored_bytes} no longer keep.
  *
- * <p>It knows no placement. It packs two copies of each partition onto all query nodes, and reduces
- * the environments of each node that then exceeds the limit. Budgets are absolute and are filled
- * from the newest events, so nodes that decide concurrently do not add up their reductions.
+ * <p>It knows no placement. If no layout of two copies of each partition fits the query nodes, it
+ * reduces the environments of each node that exceeds the limit in the best one. Budgets are
+ * absolute and are filled from the newest events, so nodes that decide concurrently do not add up
+ * their reductions.
  *
  * @param zones of the query nodes whose space counts, by name
  */
@@ -63,22 +63,6 @@ record SizePolicy(ReplicaSettings settings, Map<String, String> zones) {
     }
   }
 
-  /** One node of the packing. */
-  private static final class Bin {
-    final String failureDomain;
-    final Set<Estimate> partitions = new HashSet<>();
-    long sizeBytes;
-
-    Bin(String failureDomain) {
-      this.failureDomain = failureDomain;
-    }
-
-    void addPartition(Estimate partition) {
-      partitions.add(partition);
-      sizeBytes += partition.sumBytes();
-    }
-  }
-
   /** {@code environments} are those that have limits. */
   Plan planReductions(HistorySizes history, Collection<Environment> environments) {
     Map<Integer, Estimate> estimates = new TreeMap<>();
@@ -103,9 +87,7 @@ record SizePolicy(ReplicaSettings settings, Map<String, String> zones) {
       }
       environmentIds.addAll(
           fitPartitions(partitions, Set.copyOf(partitions), Math.max(1, zones.size() / 2.0)));
-      for (Bin bin : packPartitions(partitions)) {
-        environmentIds.addAll(fitPartitions(partitions, bin.partitions, 1));
-      }
+      environmentIds.addAll(fitLayout(partitions));
     }
     Map<Integer, HistoryStarts> starts = new TreeMap<>();
     estimates.forEach((partition, estimate) -> {
@@ -116,14 +98,31 @@ record SizePolicy(ReplicaSettings settings, Map<String, String> zones) {
     return new Plan(environmentIds, starts);
   }
 
-  /** Returns the size of the fullest node when partitions of {@code sizes} are packed. */
+  /** Returns a size that the fullest node has in every layout of partitions of {@code sizes}. */
   long computeFullestBytes(Collection<Long> sizes) {
-    List<Estimate> partitions =
-        sizes.stream()
-            .map(bytes -> new HistorySizes.Partition(HistoryStarts.NONE, bytes, Map.of(), Map.of()))
-            .map(Estimate::new)
+    long[] largestFirst =
+        sizes.stream().sorted(Comparator.reverseOrder()).mapToLong(Long::longValue).toArray();
+    return new ReplicaPacking(zones, largestFirst).findLayout(settings.maxBytes()).provenBytes();
+  }
+
+  /** Reduces the nodes of the best layout, by the share of their excess that no layout avoids. */
+  private List<Integer> fitLayout(Collection<Estimate> partitions) {
+    List<Estimate> largestFirst =
+        partitions.stream()
+            .sorted(Comparator.comparingLong(Estimate::sumBytes).reversed())
             .toList();
-    return packPartitions(partitions).stream().mapToLong(bin -> bin.sizeBytes).max().orElse(0);
+    ReplicaPacking.Layout layout =
+        new ReplicaPacking(zones, largestFirst.stream().mapToLong(Estimate::sumBytes).toArray())
+            .findLayout(settings.maxBytes());
+    List<Integer> environmentIds = new ArrayList<>();
+    if (layout.provenBytes() > settings.maxBytes()) {
+      double nodeCount = (double) layout.fullestBytes() / layout.provenBytes();
+      for (List<Integer> indexes : layout.nodes()) {
+        Set<Estimate> counted = indexes.stream().map(largestFirst::get).collect(Collectors.toSet());
+        environmentIds.addAll(fitPartitions(partitions, counted, nodeCount));
+      }
+    }
+    return environmentIds;
   }
 
   /**
@@ -142,25 +141,6 @@ record SizePolicy(ReplicaSettings settings, Map<String, String> zones) {
     sizes.values().removeIf(sizeBytes -> sizeBytes <= capBytes);
     sizes.keySet().forEach(id -> reduceEnvironment(partitions, id, counted::contains, capBytes));
     return List.copyOf(sizes.keySet());
-  }
-
-  /** Puts each partition, largest first, on the two emptiest nodes in different failure domains. */
-  private List<Bin> packPartitions(Collection<Estimate> partitions) {
-    boolean hasSeveralZones = zones.values().stream().distinct().count() > 1;
-    List<Bin> bins = new ArrayList<>();
-    zones.forEach((name, zone) -> bins.add(new Bin(hasSeveralZones ? zone : name)));
-    Comparator<Bin> bySize = Comparator.comparingLong(bin -> bin.sizeBytes);
-    for (Estimate partition :
-        partitions.stream()
-            .sorted(Comparator.comparingLong(Estimate::sumBytes).reversed())
-            .toList()) {
-      Bin first = bins.stream().min(bySize).orElseThrow();
-      Optional<Bin> second =
-          bins.stream().filter(bin -> !bin.failureDomain.equals(first.failureDomain)).min(bySize);
-      first.addPartition(partition);
-      second.ifPresent(bin -> bin.addPartition(partition));
-    }
-    return bins;
   }
 
   /**

@@ -6,11 +6,14 @@ import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.StoredRun;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each partition has one environment, whose runs have one byte and arrive one per millisecond. */
 class SizePolicyTest {
@@ -47,6 +50,34 @@ class SizePolicyTest {
     List<Long> sizes = applyPolicy(3);
     assertThat(sizes.getFirst()).isEqualTo(250);
     assertThat(sizes.subList(1, sizes.size())).containsOnly(110L);
+  }
+
+  @Test
+  void keepsPartitionsThatFitOnlyAnotherLayoutThanTheGreedyOne() {
+    List<Long> sizes = List.of(275L, 275L, 220L, 220L, 165L, 165L, 165L);
+    sizes.forEach(sizeBytes -> addPartition(partitions.size(), sizeBytes));
+
+    assertThat(applyPolicy(3)).isEqualTo(sizes);
+  }
+
+  /** Each case fits the sum of the nodes. */
+  @ParameterizedTest
+  @CsvSource({"3, 950, 2, 645", "100, 190, 190, 150"})
+  void reducesManyPartitionsThatFitNoLayout(
+      int nodeCount, long firstBytes, long otherBytes, long expectedBytes) {
+    addPartition(0, firstBytes);
+    while (partitions.size() < 256) {
+      addPartition(firstBytes == otherBytes ? 0 : 1, otherBytes);
+    }
+
+    assertThat(applyPolicy(nodeCount).getFirst()).isBetween(expectedBytes - 2, expectedBytes + 2);
+  }
+
+  @Test
+  void packsTheLargestNumberOfPartitions() {
+    SizePolicy policy = new SizePolicy(LIMITED, Map.of("a", "a", "b", "b", "c", "c"));
+
+    assertThat(policy.computeFullestBytes(Collections.nCopies(4096, 1L))).isBetween(2_728L, 2_731L);
   }
 
   private void addPartition(int environmentId, long sizeBytes) {
