@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,30 +22,26 @@ final class DataFileWriter {
   }
 
   /**
-   * Writes, but does not finish, a file of level 0 with {@code blocks}, which are consecutive in
-   * the log. Without a {@code merger} they are copied.
+   * Writes, but does not finish, a file of level 0 for {@code blocks}, which are consecutive in the
+   * log. It stores the {@code kept} ones. Without a {@code merger} they are copied.
    */
   static FileInfo.Content writeLogBlocks(
       PendingFile file,
       List<LogBlock> blocks,
-      IntFunction<EventFilter> filters,
+      List<LogBlock> kept,
       @Nullable FileMerger merger,
       long wallClockMs)
       throws IOException {
     SortedMap<Integer, List<LogBlock>> byEnvironment =
-        blocks.stream()
+        kept.stream()
             .collect(
                 Collectors.groupingBy(LogBlock::environmentId, TreeMap::new, Collectors.toList()));
     DataFileWriter writer = new DataFileWriter(file);
     for (Map.Entry<Integer, List<LogBlock>> environment : byEnvironment.entrySet()) {
-      // Only whole blocks are omitted: a flush must not fail because it cannot decode one.
-      long firstSequence = filters.apply(environment.getKey()).firstSequence();
-      List<EncodedBlock> kept = new ArrayList<>(environment.getValue());
-      kept.removeIf(block -> block.endSequence() <= firstSequence);
       if (merger != null) {
-        merger.writeEnvironment(environment.getKey(), kept, writer);
+        merger.writeEnvironment(environment.getKey(), List.copyOf(environment.getValue()), writer);
       } else {
-        writer.copyBlocks(kept);
+        writer.copyBlocks(environment.getValue());
         writer.endEnvironment(environment.getKey());
       }
     }

@@ -2,6 +2,8 @@ package dev.baton.replica.file;
 
 import dev.baton.block.Column;
 import dev.baton.block.StringDictionary;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.StoredBlock;
@@ -77,6 +79,15 @@ public record EventFilter(long firstSequence, long endSequence, Map<String, Long
             rows.cardinality() == block.header().rowCount()
                 ? block
                 : new PartialBlock(block, addresses, rows));
+  }
+
+  /** Returns true also for an unreadable batch: a flush must not fail because of one. */
+  boolean mayKeepRows(LogBlock block) {
+    try {
+      return simplifyFrom(block.firstSequence()).filterBlock(block).isPresent();
+    } catch (CorruptDataException | UnsupportedVersionException _) {
+      return true;
+    }
   }
 
   List<EncodedBlock> filterBlocks(List<? extends EncodedBlock> blocks) {

@@ -5,6 +5,7 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.common.Feature;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.UnsupportedVersionException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,7 @@ public final class ShardFiles {
    */
   private final Set<String> ownedNames = new TreeSet<>();
 
+  private int runningRewriteCount;
   private volatile boolean isLoaded;
   private volatile @Nullable String damage;
 
@@ -118,7 +120,7 @@ public final class ShardFiles {
     return isLoaded
         && unlistedFiles.isEmpty()
         && ownedNames.size() == (files == null ? 0 : files.manifest().files().size())
-        && (files == null || files.isKnownToPass(environmentId, kept));
+        && (files == null ? runningRewriteCount == 0 : files.isKnownToPass(environmentId, kept));
   }
 
   /**
@@ -241,6 +243,27 @@ public final class ShardFiles {
     ShardDirectory directory = openDirectory();
     directory.deleteFile(ManifestFile.NAME);
     directory.deleteFile(ManifestFile.TEMPORARY_NAME);
+    deleteRemainingFiles(directory);
+  }
+
+  /**
+   * Registers a rewrite. Closing the result deletes its output if the replica was deleted
+   * meanwhile.
+   */
+  synchronized Closeable startRewrite() {
+    getCurrent();
+    runningRewriteCount++;
+    return this::finishRewrite;
+  }
+
+  private synchronized void finishRewrite() throws IOException {
+    runningRewriteCount--;
+    if (isLoaded && current == null) {
+      deleteRemainingFiles(openDirectory());
+    }
+  }
+
+  private void deleteRemainingFiles(ShardDirectory directory) throws IOException {
     deleteObsoleteFiles(directory, List.of());
     if (directory.listFiles().isEmpty()) {
       directory.deleteDirectory();

@@ -5,6 +5,7 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -122,9 +123,30 @@ public record ShardWriter(ShardFiles shard) {
     if (file.listEnvironmentIds().allMatch(id -> file.passesFilter(id, filters.apply(id)))) {
       return false;
     }
+    long usableBytes = shard.getUsableBytes();
+    long outputBytes =
+        keptBytes <= usableBytes ? keptBytes : measureUndeletedBytes(file, usableBytes);
     rewriteFiles(
-        List.of(file.info()), merger, file.info().content(), keptBytes - ShardFiles.RESERVED_BYTES);
+        List.of(file.info()),
+        merger,
+        file.info().content(),
+        outputBytes - ShardFiles.RESERVED_BYTES);
     return true;
+  }
+
+  /** Also subtracts deleted datasets, for which it encodes blocks. Stops above {@code maxBytes}. */
+  private long measureUndeletedBytes(DataFile file, long maxBytes) {
+    long sizeBytes = 0;
+    for (int id : file.listEnvironmentIds().toArray()) {
+      EventFilter kept = shard.getFilter(id);
+      for (IndexEntry block : file.readIndex(id)) {
+        sizeBytes += file.measureKeptBytes(block, kept);
+        if (sizeBytes > maxBytes) {
+          return sizeBytes;
+        }
+      }
+    }
+    return sizeBytes;
   }
 
   private List<Arrival> recordArrival(List<Arrival> arrivals, List<FileInfo> added) {
@@ -136,6 +158,14 @@ public record ShardWriter(ShardFiles shard) {
   }
 
   private void rewriteFiles(
+      List<FileInfo> inputs, FileMerger merger, FileInfo.Content content, long expectedBytes)
+      throws IOException {
+    try (Closeable _ = shard.startRewrite()) {
+      replaceFiles(inputs, merger, content, expectedBytes);
+    }
+  }
+
+  private void replaceFiles(
       List<FileInfo> inputs, FileMerger merger, FileInfo.Content content, long expectedBytes)
       throws IOException {
     Map<Integer, EventFilter> appliedFilters = new HashMap<>();

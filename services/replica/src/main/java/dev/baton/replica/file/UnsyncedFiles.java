@@ -34,10 +34,13 @@ public final class UnsyncedFiles {
         if (end == blocks.size()
             || blocks.get(end).firstSequence() > blocks.get(end - 1).endSequence()) {
           List<LogBlock> run = blocks.subList(start, end);
-          PendingFile file = shard.createFile(run.stream().mapToLong(LogBlock::heapBytes).sum());
+          List<LogBlock> kept =
+              run.stream()
+                  .filter(block -> shard.getFilter(block.environmentId()).mayKeepRows(block))
+                  .toList();
+          PendingFile file = shard.createFile(kept.stream().mapToLong(LogBlock::heapBytes).sum());
           written.files.add(file);
-          written.contents.add(
-              DataFileWriter.writeLogBlocks(file, run, shard::getFilter, merger, wallClockMs));
+          written.contents.add(DataFileWriter.writeLogBlocks(file, run, kept, merger, wallClockMs));
           start = end;
         }
       }

@@ -1,6 +1,7 @@
 package dev.baton.replica.lifecycle;
 
 import dev.baton.common.EventLoop;
+import dev.baton.node.NodeCondition;
 import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileMerger;
@@ -75,6 +76,9 @@ final class Maintenance {
    */
   private final Set<Integer> failedErasures = ConcurrentHashMap.newKeySet();
 
+  /** By partition: why its erasure has failed, until one succeeds. */
+  private final Map<Integer, String> erasureProblems = new ConcurrentHashMap<>();
+
   /** By partition: the starts whose erasure may not wait any longer. */
   private final Map<Integer, HistoryStarts> dueStarts = new HashMap<>();
 
@@ -109,6 +113,19 @@ final class Maintenance {
       placed.forEach(replica -> replica.files().requestVerification());
     }
     startVerification();
+  }
+
+  /** Reports the erasures that fail. Thread-safe. */
+  List<NodeCondition> listConditions() {
+    return replicas.stream()
+        .filter(Replica::isServing)
+        .map(replica -> replica.files().partition())
+        .flatMap(partition ->
+            Stream.ofNullable(erasureProblems.get(partition))
+                .map(problem ->
+                    new NodeCondition(
+                        NodeCondition.Kind.DEGRADED, "partition " + partition + ": " + problem)))
+        .toList();
   }
 
   /** Makes all erasure due at each interval, and while the files exceed the node's limit. */
@@ -215,10 +232,16 @@ final class Maintenance {
                 .decisions()
                 .getDeletionFilter(shard.partition(), id)
                 .raiseStart(state.dueStarts().getStart(id));
-    if (!writer.eraseNextFile(merger, dueFilters)
-        && shard.getManifest().files().equals(state.files())) {
-      erasedStates.put(shard.partition(), state);
+    try {
+      if (!writer.eraseNextFile(merger, dueFilters)
+          && shard.getManifest().files().equals(state.files())) {
+        erasedStates.put(shard.partition(), state);
+      }
+    } catch (IOException e) {
+      erasureProblems.put(shard.partition(), String.valueOf(e.getMessage()));
+      throw e;
     }
+    erasureProblems.remove(shard.partition());
     failedErasures.remove(shard.partition());
   }
 

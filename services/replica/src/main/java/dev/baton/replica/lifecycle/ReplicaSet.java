@@ -103,6 +103,7 @@ public final class ReplicaSet implements Shards {
             localLimit,
             new SizeEnforcer(node, context, replicas.values(), limits, localLimit));
     maintenance = new Maintenance(context, replicas.values());
+    node.health().addConditionSource(maintenance::listConditions);
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());
     Peers.serveFiles(node.rpc(), this::getReplica, runtime.diskExecutor());

@@ -167,4 +167,37 @@ class ReplicaRetentionTest extends ReplicaScenario {
     assertThat(node.reportsErased(deletion)).isTrue();
     assertThat(node.readStoredEvents(ENVIRONMENT)).isEqualTo(expected);
   }
+
+  @Test
+  void erasesADatasetThatHasFilledTheDisk() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    TestEvents.appendRandomEvents(log, ENVIRONMENT, "orders", 10, 10);
+    TestEvents.appendRandomEvents(log, ENVIRONMENT, "debug", 100, 50_000);
+    simulation.advanceTime(20_000);
+    node.disk.setUsableBytes((4 << 20) + 10_000);
+    TestEvents.appendRandomEvents(log, ENVIRONMENT, "debug", 1, 50_000);
+    simulation.advanceTime(20_000);
+    assertThat(node.listConditions()).singleElement().asString().contains("the disk is full");
+
+    Deletion deletion = cluster.deleteEvents(ENVIRONMENT, "debug", 111);
+    simulation.advanceTime(60_000);
+
+    assertThat(node.readStoredEvents(ENVIRONMENT)).hasSize(10);
+    assertThat(node.reportsErased(deletion)).isTrue();
+    assertThat(node.listConditions()).isEmpty();
+  }
+
+  @Test
+  void reportsAnErasureThatLacksSpace() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendAndTrim();
+    node.disk.setUsableBytes(0);
+    cluster.deleteEvents(ENVIRONMENT, "odd", 5);
+    simulation.advanceTime(30_000);
+    assertThat(node.listConditions()).singleElement().asString().contains("cannot erase events");
+
+    node.disk.setUsableBytes(Long.MAX_VALUE);
+    simulation.advanceTime(30_000);
+    assertThat(node.listConditions()).isEmpty();
+  }
 }
