@@ -2,9 +2,12 @@ package dev.baton.metadata;
 
 import dev.baton.common.Cancellable;
 import dev.baton.common.Versioned;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableCache<T> {
   private final Map<String, Versioned<T>> entries = new ConcurrentHashMap<>();
   private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<Set<String>>> updateListeners = new ArrayList<>();
+  private final Set<String> updatedKeys = new HashSet<>();
+  private boolean isUpdating;
   private volatile long zxid;
 
   /** Returns a transaction ID up to which the cache has every change. */
@@ -66,6 +72,26 @@ public final class TableCache<T> {
     return () -> listeners.remove(listener);
   }
 
+  /**
+   * Like {@link #addListener}, but it passes the keys of a whole update at its end. Within an
+   * update, changes are not in the order of their commits.
+   */
+  public synchronized void addUpdateListener(Consumer<Set<String>> listener) {
+    updateListeners.add(listener);
+    updatedKeys.addAll(entries.keySet());
+    notifyUpdateListeners();
+  }
+
+  /** Makes all changes until {@link #finishUpdate} one update. Only the store calls this. */
+  public synchronized void beginUpdate() {
+    isUpdating = true;
+  }
+
+  public synchronized void finishUpdate() {
+    isUpdating = false;
+    notifyUpdateListeners();
+  }
+
   /** Puts an entry, or deletes it if {@code entry} is null. Only the store calls this. */
   public synchronized void applyChange(String key, @Nullable Versioned<T> entry) {
     if (entry == null) {
@@ -74,5 +100,15 @@ public final class TableCache<T> {
       entries.put(key, entry);
     }
     listeners.forEach(listener -> listener.accept(key));
+    updatedKeys.add(key);
+    notifyUpdateListeners();
+  }
+
+  private void notifyUpdateListeners() {
+    if (!isUpdating && !updatedKeys.isEmpty()) {
+      Set<String> keys = Set.copyOf(updatedKeys);
+      updatedKeys.clear();
+      updateListeners.forEach(listener -> listener.accept(keys));
+    }
   }
 }

@@ -21,7 +21,7 @@ public interface Shards {
 
   /**
    * Returns the highest {@code Deletion.version} of the environment that later snapshots apply, or
-   * 0.
+   * 0. They apply all lower versions too.
    */
   long getDeletionVersion(int environmentId);
 }

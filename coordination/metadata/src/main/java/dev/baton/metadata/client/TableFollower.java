@@ -39,6 +39,7 @@ final class TableFollower<T> {
   }
 
   void applyChanges(TableChanges changes) {
+    cache.beginUpdate();
     changes.pages().forEach(page -> applyPage(Page.decodePage(page), page.zxid()));
     Set<String> presentPaths = changes.presentPaths();
     if (presentPaths != null) {
@@ -52,6 +53,7 @@ final class TableFollower<T> {
     zxid = changes.zxid();
     cache.setZxid(zxid);
     if (!changes.truncated()) {
+      cache.finishUpdate();
       loaded.complete(cache);
     }
   }

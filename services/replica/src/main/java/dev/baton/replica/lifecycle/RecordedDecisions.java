@@ -14,6 +14,8 @@ import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.ShardStorage;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,12 +34,30 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
   /** By decimal partition. Any replica may raise a start. */
   static final Table<HistoryStarts> STARTS = new Table<>("history-starts", HistoryStarts.class, 0);
 
-  record Key(int partition, int environmentId) {}
+  /** All deletions of an environment up to {@code version}, as {@code filters} by partition. */
+  record AppliedDeletions(long version, Map<Integer, EventFilter> filters) {
+    static final AppliedDeletions NONE = new AppliedDeletions(0, Map.of());
+
+    EventFilter getFilter(int partition) {
+      return filters.getOrDefault(partition, EventFilter.ALL);
+    }
+
+    AppliedDeletions withDeletion(Deletion deletion) {
+      Map<Integer, EventFilter> extended = new HashMap<>(filters);
+      deletion
+          .endSequences()
+          .forEach((partition, end) ->
+              extended.put(partition, applyDeletion(getFilter(partition), deletion, end)));
+      return new AppliedDeletions(Math.max(version, deletion.version()), Map.copyOf(extended));
+    }
+  }
 
   private final MetadataStore metadata;
   private final TableCache<HistoryStarts> starts;
-  private final Map<Key, EventFilter> deletionFilters = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> deletionVersions = new ConcurrentHashMap<>();
+
+  /** By environment ID. An entry is replaced whole, so that its version identifies its filters. */
+  private final Map<Integer, AppliedDeletions> appliedDeletions = new ConcurrentHashMap<>();
+
   private final Map<Integer, Long> revisions = new ConcurrentHashMap<>();
 
   /** Blocks until the tables have loaded. */
@@ -46,7 +66,11 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
     starts = cluster.awaitTable(STARTS);
     starts.addListener(partition -> revisions.merge(Integer.valueOf(partition), 1L, Long::sum));
     TableCache<Deletion> deletions = cluster.awaitTable(Tables.DELETIONS);
-    deletions.addListener(key -> deletions.getValue(key).ifPresent(this::addDeletion));
+    deletions.addUpdateListener(keys ->
+        keys.stream()
+            .flatMap(key -> deletions.getValue(key).stream())
+            .collect(Collectors.groupingBy(Deletion::environmentId))
+            .forEach(this::addDeletions));
   }
 
   @Override
@@ -67,9 +91,13 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
     return revisions.getOrDefault(partition, 0L);
   }
 
-  /** Rises only after the filters have the deletion. */
+  /** Changes together with the filters. */
   long getDeletionVersion(int environmentId) {
-    return deletionVersions.getOrDefault(environmentId, 0L);
+    return getDeletions(environmentId).version();
+  }
+
+  AppliedDeletions getDeletions(int environmentId) {
+    return appliedDeletions.getOrDefault(environmentId, AppliedDeletions.NONE);
   }
 
   /** Returns whether the filters have {@code deletion}. */
@@ -90,17 +118,9 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
     return getDeletionFilter(partition, environmentId).firstSequence() > 0;
   }
 
-  /**
-   * Returns whether no deletion has arrived since {@link #copyDeletionFilters} returned {@code
-   * copy}.
-   */
-  boolean hasDeletionFilters(Map<Key, EventFilter> copy) {
-    return deletionFilters.equals(copy);
-  }
-
-  /** Returns a copy of the filters of all deletions. */
-  Map<Key, EventFilter> copyDeletionFilters() {
-    return Map.copyOf(deletionFilters);
+  /** Returns the deletions by environment ID, as a live view. */
+  Map<Integer, AppliedDeletions> getAllDeletions() {
+    return Collections.unmodifiableMap(appliedDeletions);
   }
 
   /**
@@ -145,20 +165,16 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
   }
 
   EventFilter getDeletionFilter(int partition, int environmentId) {
-    return deletionFilters.getOrDefault(new Key(partition, environmentId), EventFilter.ALL);
+    return getDeletions(environmentId).getFilter(partition);
   }
 
-  private void addDeletion(Deletion deletion) {
-    deletion
-        .endSequences()
-        .forEach((partition, endSequence) -> {
-          deletionFilters.put(
-              new Key(partition, deletion.environmentId()),
-              applyDeletion(
-                  getDeletionFilter(partition, deletion.environmentId()), deletion, endSequence));
-          revisions.merge(partition, 1L, Long::sum);
-        });
-    deletionVersions.merge(deletion.environmentId(), deletion.version(), Math::max);
+  private void addDeletions(int environmentId, List<Deletion> deletions) {
+    AppliedDeletions applied = getDeletions(environmentId);
+    for (Deletion deletion : deletions) {
+      applied = applied.withDeletion(deletion);
+    }
+    appliedDeletions.put(environmentId, applied);
+    applied.filters().keySet().forEach(partition -> revisions.merge(partition, 1L, Long::sum));
   }
 
   static EventFilter applyDeletion(EventFilter filter, Deletion deletion, long endSequence) {

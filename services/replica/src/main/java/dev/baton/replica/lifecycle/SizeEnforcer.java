@@ -8,7 +8,6 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
-import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.StoredRun;
@@ -40,7 +39,7 @@ final class SizeEnforcer {
   private final MetadataStore metadata;
 
   /** The deletions that this node had at the start of the previous decision. */
-  private volatile Map<RecordedDecisions.Key, EventFilter> previousDeletions = Map.of();
+  private volatile Map<Integer, RecordedDecisions.AppliedDeletions> previousDeletions = Map.of();
 
   /** Works on {@code replicas}, which is a live view. */
   SizeEnforcer(
@@ -82,8 +81,9 @@ final class SizeEnforcer {
       return CompletableFuture.completedFuture(null);
     }
     RecordedDecisions decisions = context.decisions();
-    Map<RecordedDecisions.Key, EventFilter> sharedDeletions = previousDeletions;
-    Map<RecordedDecisions.Key, EventFilter> deletions = decisions.copyDeletionFilters();
+    Map<Integer, RecordedDecisions.AppliedDeletions> sharedDeletions = previousDeletions;
+    Map<Integer, RecordedDecisions.AppliedDeletions> deletions =
+        Map.copyOf(decisions.getAllDeletions());
     previousDeletions = deletions;
     Function<Set<Integer>, CompletableFuture<SizePolicy.Plan>> planReductions =
         environmentIds ->
@@ -93,7 +93,7 @@ final class SizeEnforcer {
                         .planReductions(history, environments));
     Function<Set<Integer>, List<Change>> listChecks =
         environmentIds -> {
-          if (!decisions.hasDeletionFilters(deletions)) {
+          if (!decisions.getAllDeletions().equals(deletions)) {
             throw new ConflictException("events were deleted during the measurement");
           }
           return limits.listChecks(used, environmentIds);
@@ -152,7 +152,7 @@ final class SizeEnforcer {
   private CompletableFuture<HistorySizes> measureHistory(
       Set<Integer> environmentIds,
       boolean includesPeers,
-      Map<RecordedDecisions.Key, EventFilter> sharedDeletions) {
+      Map<Integer, RecordedDecisions.AppliedDeletions> sharedDeletions) {
     HistorySizes.Request request = new HistorySizes.Request(environmentIds);
     Map<Integer, HistoryStarts> knownStarts = context.decisions().collectStarts();
     CompletableFuture<List<HistorySizes>> remote =
@@ -175,7 +175,7 @@ final class SizeEnforcer {
                   .forEach(entry ->
                       partitions.merge(
                           entry.getKey(),
-                          omitDeleted(entry.getKey(), entry.getValue(), sharedDeletions),
+                          omitDeleted(entry.getValue(), sharedDeletions),
                           BinaryOperator.maxBy(
                               Comparator.comparingLong(HistorySizes.Partition::sumBytes))));
               return new HistorySizes(partitions);
@@ -185,16 +185,15 @@ final class SizeEnforcer {
 
   /** Omits the environments that have a deletion which the reporting node may lack. */
   private HistorySizes.Partition omitDeleted(
-      int partition,
       HistorySizes.Partition reported,
-      Map<RecordedDecisions.Key, EventFilter> sharedDeletions) {
+      Map<Integer, RecordedDecisions.AppliedDeletions> sharedDeletions) {
     Map<Integer, Long> sizes = new HashMap<>(reported.sizes());
     sizes
         .keySet()
         .removeIf(id ->
             !sharedDeletions
-                .getOrDefault(new RecordedDecisions.Key(partition, id), EventFilter.ALL)
-                .equals(context.decisions().getDeletionFilter(partition, id)));
+                .getOrDefault(id, RecordedDecisions.AppliedDeletions.NONE)
+                .equals(context.decisions().getDeletions(id)));
     Map<Integer, List<StoredRun>> runs = new HashMap<>(reported.runs());
     runs.keySet().retainAll(sizes.keySet());
     return new HistorySizes.Partition(reported.starts(), reported.overheadBytes(), sizes, runs);
