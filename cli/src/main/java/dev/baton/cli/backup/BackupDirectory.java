@@ -10,6 +10,8 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.restore.MetadataRestore;
+import dev.baton.controller.zookeeper.Ancestry;
+import dev.baton.controller.zookeeper.HistoryPrefix;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataImage;
@@ -69,6 +71,8 @@ public record BackupDirectory(Path path) {
     SortedMap<Integer, String> faults = new ConcurrentSkipListMap<>();
     try (var _ = DirectoryLock.acquire(path, "--output");
         ExecutorService executor = Executors.newFixedThreadPool(COPY_THREAD_COUNT)) {
+      // Copying a partition applies the cluster's deletions to the backup.
+      requireIncludesStored(fetchImage.get());
       DirectoryLock.createPrivateDirectory(getReplicasDirectory());
       PartitionEnds ends = PartitionEnds.fetchEnds(cluster, settings.partitionCount());
       long deadlineMs = ThreadEventLoop.readMonotonicMs() + FLUSH_TIMEOUT_MS;
@@ -97,16 +101,30 @@ public record BackupDirectory(Path path) {
     return image;
   }
 
-  /** Controllers on old disks answer this process, which has seen no newer metadata. */
   void storeMetadata(MetadataImage image) throws IOException {
+    requireIncludesStored(image);
+    getImageDirectory().writeImage(image);
+  }
+
+  /** Controllers on old disks answer this process, which has seen no newer metadata. */
+  private void requireIncludesStored(MetadataImage image) throws IOException {
     MetadataImage stored = getImageDirectory().readImage();
-    if (stored.findSettings().isPresent()
-        && MetadataRestore.readPrefix(stored).isAheadOf(MetadataRestore.readPrefix(image))) {
+    if (stored.findSettings().isEmpty()) {
+      return;
+    }
+    HistoryPrefix storedPrefix = MetadataRestore.readPrefix(stored);
+    HistoryPrefix prefix = MetadataRestore.readPrefix(image);
+    if (storedPrefix.restoreTimeMs() == prefix.restoreTimeMs()) {
+      if (storedPrefix.isAheadOf(prefix)) {
+        throw new ConflictException(
+            "--output %s keeps its metadata, because the controllers' is older; see \"baton status\""
+                .formatted(path));
+      }
+    } else if (!Ancestry.ofImage(image).includesTenantChanges(Ancestry.ofImage(stored))) {
       throw new ConflictException(
-          "--output %s keeps its metadata, because the controllers' is older; see \"baton status\""
+          "--output %s has changes of environments, keys or rules that the cluster lacks, because it was restored from other metadata; restore from this backup, or back up into another directory"
               .formatted(path));
     }
-    getImageDirectory().writeImage(image);
   }
 
   Path getReplicasDirectory() {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class NodeRestore {
             DirectoryLock.acquire(
                 node.resolveDataDirectory(),
                 "stop node " + node.configuration().name() + " first: its data_dir"));
+        requireMatchingPurpose(node);
       }
       // A damaged replica in the backup then ends the command before any metadata is moved.
       for (NodeFiles node :
@@ -103,8 +105,8 @@ public final class NodeRestore {
               .formatted(partitionCount, topology.partitions()));
     }
     for (String name : request.lostNodes()) {
-      if (topology.listNodes(Role.QUERY).stream().noneMatch(node -> node.name().equals(name))) {
-        throw new InvalidInputException("--lost " + name + " is not a query node of the topology");
+      if (topology.nodes().stream().noneMatch(node -> node.name().equals(name))) {
+        throw new InvalidInputException("--lost " + name + " is not a node of the topology");
       }
     }
     List<Endpoint> originalEndpoints =
@@ -122,6 +124,33 @@ public final class NodeRestore {
     }
   }
 
+  /** A rehearsal's data must not become the real cluster's, nor the reverse. */
+  private void requireMatchingPurpose(NodeFiles node) throws IOException {
+    ClusterSettings stored = findStoredSettings(node).orElse(null);
+    if (stored == null) {
+      return;
+    }
+    if (request.rehearsal() && !stored.describesRehearsal()) {
+      throw new InvalidInputException(
+          "--rehearsal needs nodes of its own, but %s holds the data of a cluster that is not a rehearsal"
+              .formatted(node.resolveDataDirectory()));
+    }
+    if (backup == null && stored.describesRehearsal() && request.replacesRehearsal(false)) {
+      throw new InvalidInputException(
+          "%s holds the data of a rehearsal; add --rehearsal to continue it, or --from to replace it"
+              .formatted(node.resolveDataDirectory()));
+    }
+  }
+
+  private static Optional<ClusterSettings> findStoredSettings(NodeFiles node) throws IOException {
+    try {
+      return MetadataCopy.readStoredImage(node.resolveDataDirectory()).findSettings();
+    } catch (CorruptDataException _) {
+      // The node reports the damage when it starts, and gives the restore no copy.
+      return Optional.empty();
+    }
+  }
+
   private String prepareNode(NodeFiles node) throws IOException {
     Path dataDirectory = node.resolveDataDirectory();
     return switch (node.configuration().findSelf().role()) {
@@ -130,7 +159,16 @@ public final class NodeRestore {
         request.writeTo(dataDirectory, metadata);
         yield "restores the metadata at its next start" + outcome;
       }
-      case QUERY -> prepareReplicas(node);
+      case QUERY -> {
+        boolean replacesRehearsal =
+            request.replacesRehearsal(backup != null)
+                && findStoredSettings(node).filter(ClusterSettings::describesRehearsal).isPresent();
+        String outcome =
+            replacesRehearsal
+                ? "drops an earlier rehearsal" + moveContentAside(dataDirectory) + "; it "
+                : "";
+        yield outcome + prepareReplicas(node);
+      }
       case LOG ->
           request.discardLog()
               ? "starts with an empty log" + moveContentAside(dataDirectory)
@@ -192,7 +230,12 @@ public final class NodeRestore {
   private static String moveContentAside(Path dataDirectory) throws IOException {
     List<Path> entries;
     try (Stream<Path> listing = Files.list(dataDirectory)) {
-      entries = listing.filter(entry -> isNodeData(entry.getFileName().toString())).toList();
+      // The copy moves last, so that a repetition after a crash still recognizes a rehearsal.
+      entries =
+          listing
+              .filter(entry -> isNodeData(entry.getFileName().toString()))
+              .sorted(Comparator.comparing(entry -> entry.endsWith(MetadataCopy.DIRECTORY_NAME)))
+              .toList();
     }
     if (entries.isEmpty()) {
       return "";

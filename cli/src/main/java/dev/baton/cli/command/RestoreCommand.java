@@ -71,7 +71,7 @@ final class RestoreCommand implements Callable<Integer> {
       names = "--lost",
       split = ",",
       paramLabel = "NODE",
-      description = "Do not wait for the copy of the metadata on these query nodes.")
+      description = "Do not wait for these nodes, although they may know of newer metadata.")
   private List<String> lostNodes = new ArrayList<>();
 
   @Option(

@@ -15,7 +15,6 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.controller.Bootstrap;
 import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
-import dev.baton.controller.restore.LogRestart;
 import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.restore.RestoreTarget;
 import dev.baton.controller.zookeeper.MetadataServer;
@@ -48,7 +47,6 @@ import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.RestoredPartitions;
 import dev.baton.writer.WriterService;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,14 +115,17 @@ final class Roles {
           case LOG -> this::startLogServer;
           case INGEST -> this::startIngestNode;
           case QUERY -> {
-            startMetadataCopy();
-            yield this::startQueryNode;
+            MetadataCopy copy = startMetadataCopy();
+            yield () -> {
+              copy.requireUsableIn(node.cluster().awaitSettings());
+              startQueryNode();
+            };
           }
           case JOB -> this::startJobNode;
         };
     registerNode.run();
     if (node.self().role() != Role.CONTROLLER && node.self().role() != Role.LOG) {
-      LogRestart.awaitCompletion(node.cluster());
+      MetadataRestore.awaitCompletion(node);
     }
     startServices.run();
   }
@@ -180,6 +181,8 @@ final class Roles {
   }
 
   private void startLogServer() {
+    // The node then refuses a restore that lacks a route; see RouteConfirmation.
+    node.cluster().awaitTable(Tables.ROUTES);
     String logCluster = requireNonNull(node.self().logCluster());
     LogServerSettings settings =
         new LogServerSettings(
@@ -208,36 +211,30 @@ final class Roles {
     node.health().addIsolationCheck(node.cluster().metadata()::isConnected);
   }
 
-  /** Returns the first query node of each zone. */
   private Map<String, Endpoint> listCopyHolders() {
-    Map<String, NodeSpecification> holdersByZone = new HashMap<>();
-    topology
-        .listNodes(Role.QUERY)
-        .forEach(holder -> holdersByZone.putIfAbsent(holder.zone(), holder));
-    return holdersByZone.values().stream()
+    return topology.listNodes(Role.QUERY).stream()
         .collect(Collectors.toMap(NodeSpecification::name, NodeSpecification::rpcEndpoint));
   }
 
   /** A restore reads the copy before any node can register. */
-  private void startMetadataCopy() {
-    if (listCopyHolders().containsKey(node.self().name())) {
-      MetadataCopy copy =
-          trackService(
-              new MetadataCopy(
-                  node.dataDirectory(),
-                  connection.metadata(),
-                  node.cluster().watchFeatures(),
-                  image -> MetadataRestore.readPrefix(image).restoreTimeMs(),
-                  List.of(Tables.CONSUMERS, DiskCounter.TABLE)));
-      node.rpc().addMethod(MetadataCopy.METHOD, copy::answerRequest);
-      node.health()
-          .addConditionSource(() ->
-              copy
-                  .findFault()
-                  .map(fault -> new NodeCondition(NodeCondition.Kind.MISSING_COPY, fault))
-                  .stream()
-                  .toList());
-    }
+  private MetadataCopy startMetadataCopy() {
+    MetadataCopy copy =
+        trackService(
+            new MetadataCopy(
+                node.dataDirectory(),
+                connection.metadata(),
+                node.cluster().watchFeatures(),
+                image -> MetadataRestore.readPrefix(image).restoreTimeMs(),
+                List.of(Tables.CONSUMERS, DiskCounter.TABLE)));
+    node.rpc().addMethod(MetadataCopy.METHOD, copy::answerRequest);
+    node.health()
+        .addConditionSource(() ->
+            copy
+                .findFault()
+                .map(fault -> new NodeCondition(NodeCondition.Kind.MISSING_COPY, fault))
+                .stream()
+                .toList());
+    return copy;
   }
 
   private void startQueryNode() {

@@ -12,17 +12,20 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
+import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.restore.RestoreRequest;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.client.ImageDirectory;
+import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.PageVersion;
 import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
@@ -38,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -152,6 +156,57 @@ class BackupTest {
   }
 
   @Test
+  void restoreFromABackupMovesARehearsalsReplicasAside() throws IOException {
+    List<NodeFiles> nodes = createNodeFiles("query-1");
+    Path dataDirectory = nodes.getFirst().resolveDataDirectory();
+    ClusterSettings rehearsal =
+        new ClusterSettings("test", 256, 1, "blue")
+            .withLogRestart(new ClusterSettings.LastLogRestart(1, true), "blue");
+    new ImageDirectory(dataDirectory.resolve("metadata-copy"))
+        .writeImage(
+            createImage(10).replaceTable(Tables.SETTINGS, Map.of(Tables.SINGLETON_KEY, rehearsal)));
+    Path file =
+        Files.createFile(
+            Files.createDirectories(dataDirectory.resolve("replicas/7")).resolve("events"));
+
+    assertThatThrownBy(() -> new NodeRestore(null, DISCARDING, false).prepareNodes(nodes, _ -> {}))
+        .hasMessageContaining("holds the data of a rehearsal");
+    new NodeRestore(createBackup(), DISCARDING, false).prepareNodes(nodes, _ -> {});
+
+    assertThat(file).doesNotExist();
+    assertThat(dataDirectory)
+        .isDirectoryRecursivelyContaining("glob:**/before-restore-*/replicas/7/events");
+    assertThat(MetadataCopy.readStoredImage(dataDirectory)).isEqualTo(MetadataImage.EMPTY);
+  }
+
+  @Test
+  void refusesARehearsalOnTheNodesOfARealCluster() throws IOException {
+    List<NodeFiles> nodes = createNodeFiles("query-1");
+    new ImageDirectory(nodes.getFirst().resolveDataDirectory().resolve("metadata-copy"))
+        .writeImage(createImage(10));
+    NodeRestore restore =
+        new NodeRestore(createBackup(), new RestoreRequest(true, true, List.of()), false);
+
+    assertThatThrownBy(() -> restore.prepareNodes(nodes, _ -> {}))
+        .hasMessageContaining("--rehearsal needs nodes of its own");
+  }
+
+  @Test
+  void restoreOfOlderMetadataDoesNotReplaceTheBackups() throws IOException {
+    BackupDirectory backup = createBackup();
+    backup.storeMetadata(
+        createImage(11)
+            .replaceTable(
+                Tables.ENVIRONMENTS,
+                Map.of("1", new Environment(1, "shop", List.of(0), List.of()))));
+
+    assertThatThrownBy(() -> backup.storeMetadata(createRestoredImage(10)))
+        .hasMessageContaining("restored from other metadata");
+    backup.storeMetadata(createRestoredImage(11));
+    assertThat(backup.readMetadata().zxid()).isOne();
+  }
+
+  @Test
   void refusesAnUnknownLostNode() throws IOException {
     NodeRestore restore =
         new NodeRestore(null, new RestoreRequest(false, false, List.of("qeury-1")), false);
@@ -204,9 +259,20 @@ class BackupTest {
     return new PartitionProgress(new Checkpoint(new Position(1, sequence), sequence, 0), List.of());
   }
 
+  private static MetadataImage createRestoredImage(long sourceZxid) {
+    return createImage(
+        1,
+        new LineageHistory.Restore(
+            100, MetadataRestore.readPrefix(createImage(sourceZxid)), false));
+  }
+
   private static MetadataImage createImage(long zxid) {
+    return createImage(zxid, null);
+  }
+
+  private static MetadataImage createImage(long zxid, LineageHistory.@Nullable Restore restore) {
     byte[] history =
-        new LineageHistory(1, null, List.of(new LineageHistory.Epoch(1, 7, 0))).toBytes();
+        new LineageHistory(1, restore, List.of(new LineageHistory.Epoch(1, 7, 0))).toBytes();
     return new MetadataImage(
             zxid,
             0,

@@ -7,6 +7,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.restore.LogRestart;
 import dev.baton.controller.restore.MetadataRestore;
+import dev.baton.controller.restore.RouteConfirmation;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.Change;
@@ -89,6 +90,7 @@ public final class Bootstrap {
         createCluster();
       }
     }
+    confirmRoutes();
     if (LogRestart.isPending(metadata)) {
       requireLeadership("create the new log");
       retryIntervalMs = SEGMENT_RETRY_INTERVAL_MS;
@@ -96,6 +98,15 @@ public final class Bootstrap {
     }
     if (restore.isPresent()) {
       restore.get().deleteRequest();
+    }
+  }
+
+  private void confirmRoutes() {
+    try {
+      RouteConfirmation.confirmRoutes(metadata);
+    } catch (UnavailableException e) {
+      // An awaited node that runs is refused, and starting it would be the wrong advice.
+      throw server.findProofOfLoss().map(UnavailableException::new).orElse(e);
     }
   }
 

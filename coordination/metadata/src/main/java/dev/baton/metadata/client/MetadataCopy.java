@@ -4,6 +4,7 @@ import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.InvalidInputException;
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -12,6 +13,7 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.protocol.MetadataReply;
 import dev.baton.metadata.protocol.MetadataRequest;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,8 +41,10 @@ public final class MetadataCopy implements Service {
   /** With a Unix time in milliseconds, names a directory with what a restore has replaced. */
   public static final String REPLACED_PREFIX = "before-restore-";
 
+  public static final String DIRECTORY_NAME = "metadata-copy";
+
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
-  private static final String DIRECTORY_NAME = "metadata-copy";
+
   private static final long UPDATE_INTERVAL_MS = 200;
   private static final long PROGRESS_INTERVAL_MS = 5_000;
 
@@ -106,14 +110,34 @@ public final class MetadataCopy implements Service {
     return Optional.ofNullable(fault);
   }
 
+  /** Throws {@link InvalidInputException} if the node missed the restore that ended a rehearsal. */
+  public void requireUsableIn(ClusterSettings settings) {
+    if (isOfReplacedRehearsal(settings)) {
+      throw new InvalidInputException(
+          "data_dir %s holds the data of a rehearsal, but the cluster is not one; start this node on an empty data_dir"
+              .formatted(path.getParent()));
+    }
+  }
+
   @Override
   public void close() {
     task.close();
   }
 
+  private boolean isOfReplacedRehearsal(ClusterSettings current) {
+    return !current.describesRehearsal()
+        && stored.findSettings().filter(ClusterSettings::describesRehearsal).isPresent();
+  }
+
   private void updateCopy() {
     long previousZxid = fetched.zxid();
-    fetched = store.fetchImage(fetched);
+    MetadataImage latest = store.fetchImage(fetched);
+    if (previousZxid == MetadataImage.EMPTY.zxid()
+        && latest.findSettings().filter(this::isOfReplacedRehearsal).isPresent()) {
+      // The stored copy is the only evidence of where the node's replicas come from.
+      return;
+    }
+    fetched = latest;
     long nowMs = ThreadEventLoop.readMonotonicMs();
     if (fault != null || nowMs >= nextRewriteMs) {
       directory = new ImageDirectory(path);

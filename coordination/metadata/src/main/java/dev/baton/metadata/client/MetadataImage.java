@@ -61,13 +61,27 @@ public record MetadataImage(long zxid, long deletionZxid, Map<String, StoredPage
 
   public <T> SortedMap<String, T> readTable(Table<T> table) {
     SortedMap<String, T> values = new TreeMap<>();
+    readEntries(table).forEach((key, entry) -> values.put(key, entry.value()));
+    return values;
+  }
+
+  public <T> Map<String, Versioned<T>> readEntries(Table<T> table) {
+    Map<String, Versioned<T>> entries = new TreeMap<>();
     pages.values().stream()
         .filter(page -> getTableName(page.path()).equals(table.name()))
         .forEach(page ->
             Page.decodePage(page)
                 .entries()
-                .forEach((key, entry) -> values.put(key, Page.parseEntry(table, entry).value())));
-    return values;
+                .forEach((key, entry) -> entries.put(key, Page.parseEntry(table, entry))));
+    return entries;
+  }
+
+  /** Returns the last write of a page in the tables whose names pass {@code isIncluded}, or 0. */
+  public long findLastWriteZxid(Predicate<String> isIncluded) {
+    return filterTables(isIncluded).pages.values().stream()
+        .mapToLong(StoredPage::zxid)
+        .max()
+        .orElse(0);
   }
 
   public Optional<ClusterSettings> findSettings() {

@@ -109,7 +109,7 @@ public final class EnvironmentRegistry {
     }
   }
 
-  /** Returns the environments in the order of their creation. */
+  /** Returns the environments in the order of their IDs. */
   public List<EnvironmentView> listEnvironments() {
     synchronizeCache();
     return environmentsByName.values().stream()

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
-import dev.baton.controller.zookeeper.HistoryPrefix;
+import dev.baton.controller.zookeeper.Ancestry;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.metadata.Table;
@@ -28,17 +28,20 @@ import java.util.stream.Stream;
 public record ImageImport(MetadataServer server) {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  static LineageHistory readHistory(MetadataImage image) {
-    return LineageHistory.decodePage(requireNonNull(image.pages().get(LineageHistory.PATH)));
-  }
-
   /**
    * Throws {@link ConflictException} if another writer interfered, after which it may be repeated.
+   *
+   * @param ancestry that of {@code image}, and of the other images whose changes it includes
    */
-  public void importImage(MetadataImage image, boolean discardsLog) {
-    StoredPage settings =
-        image.filterTables(Tables.SETTINGS.name()::equals).pages().values().iterator().next();
-    Set<String> skippedPaths = new HashSet<>(List.of(settings.path(), LineageHistory.PATH));
+  public void importImage(MetadataImage image, Ancestry ancestry, boolean discardsLog) {
+    StoredPage settings = getOnlyPage(image, Tables.SETTINGS);
+    StoredPage ancestryPage =
+        getOnlyPage(
+            MetadataImage.EMPTY.replaceTable(
+                Ancestry.TABLE, Map.of(Tables.SINGLETON_KEY, ancestry)),
+            Ancestry.TABLE);
+    Set<String> skippedPaths =
+        new HashSet<>(List.of(settings.path(), ancestryPage.path(), LineageHistory.PATH));
     // Nodes on empty disks have registered already, perhaps at new addresses.
     for (Table<?> table : List.of(Tables.NODES, SupportedLevel.TABLE)) {
       Futures.awaitResult(server.handleRequest(new MetadataRequest.ReadTable(table.name())))
@@ -60,17 +63,25 @@ public record ImageImport(MetadataServer server) {
       }
     }
     batch.put(settings.path(), requireNonNull(settings.data()));
-    batch.put(LineageHistory.PATH, continueHistory(image, discardsLog).toBytes());
+    batch.put(ancestryPage.path(), requireNonNull(ancestryPage.data()));
+    batch.put(LineageHistory.PATH, continueHistory(image, ancestry, discardsLog).toBytes());
     writeBatch(batch, settings.path());
   }
 
-  private LineageHistory continueHistory(MetadataImage image, boolean discardsLog) {
-    LineageHistory source = readHistory(image);
-    HistoryPrefix prefix = source.toPrefix(image.zxid());
+  private static StoredPage getOnlyPage(MetadataImage image, Table<?> table) {
+    return image.filterTables(table.name()::equals).pages().values().iterator().next();
+  }
+
+  private LineageHistory continueHistory(
+      MetadataImage image, Ancestry ancestry, boolean discardsLog) {
+    LineageHistory source = LineageHistory.ofImage(image);
+    long previousTimeMs = ancestry.ancestors().getLast().prefix().restoreTimeMs();
     return new LineageHistory(
         source.originId(),
         new LineageHistory.Restore(
-            Math.max(System.currentTimeMillis(), prefix.restoreTimeMs() + 1), prefix, discardsLog),
+            Math.max(System.currentTimeMillis(), previousTimeMs + 1),
+            source.toPrefix(image.zxid()),
+            discardsLog),
         LineageHistory.decodePage(readPages(List.of(LineageHistory.PATH)).getFirst()).epochs());
   }
 

@@ -1,7 +1,6 @@
 package dev.baton.controller.restore;
 
 import dev.baton.common.Futures;
-import dev.baton.common.Polling;
 import dev.baton.common.Versioned;
 import dev.baton.controller.ClockNumbers;
 import dev.baton.log.Checkpoint;
@@ -16,12 +15,10 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
-import dev.baton.metadata.TableCache;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
-import dev.baton.node.ClusterAccess;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +41,7 @@ public final class LogRestart {
   /** The tables that describe the log or hold positions in it. */
   private static final Pattern LOG_TABLE_NAMES =
       Pattern.compile(
-          "routes|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
+          "routes|route-confirmation|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
 
   /** More events than a partition can take in one second. */
   private static final long SEQUENCES_PER_EPOCH = 1L << 22;
@@ -96,16 +93,6 @@ public final class LogRestart {
         lost.nextEpoch(),
         List.of(
             Segment.ofOpen(last.id(), selectLogCluster.apply(last.logCluster()), last.writer())));
-  }
-
-  /**
-   * Blocks until the cluster exists and no plan is pending. Readers and writers of the log start
-   * after it.
-   */
-  public static void awaitCompletion(ClusterAccess cluster) {
-    cluster.awaitSettings();
-    TableCache<Plan> plans = cluster.awaitTable(TABLE);
-    Polling.waitUntil(Long.MAX_VALUE / 2, () -> plans.getEntry(Tables.SINGLETON_KEY).isEmpty());
   }
 
   /** Blocks. */

@@ -3,19 +3,26 @@ package dev.baton.controller.restore;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.Polling;
 import dev.baton.common.UnavailableException;
 import dev.baton.controller.environment.EnvironmentCounter;
 import dev.baton.controller.zookeeper.HistoryPrefix;
+import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.engine.DiskCounter;
+import dev.baton.metadata.TableCache;
 import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,8 +79,10 @@ public final class MetadataRestore {
    * Throws {@link UnavailableException} with the reason if it cannot proceed yet. Safe to repeat.
    */
   public void restoreMetadata() {
+    ImageSelection.Result selected = selection.selectImage();
     MetadataImage image =
-        EnvironmentCounter.skipLostIds(selection.selectImage(), System.currentTimeMillis());
+        EnvironmentCounter.skipLostIds(
+            selected.image(), System.currentTimeMillis(), new SecureRandom());
     LOG.info("Restoring the metadata of transaction 0x{}", Long.toHexString(image.zxid()));
     imageImport.importImage(
         request.discardLog()
@@ -81,8 +90,30 @@ public final class MetadataRestore {
                 image,
                 target,
                 new ClusterSettings.LastLogRestart(System.currentTimeMillis(), request.rehearsal()))
-            : permitNewerDisks(image),
+            : RouteConfirmation.addTo(permitNewerDisks(image), target, request.lostNodes()),
+        selected.ancestry(),
         request.discardLog());
+  }
+
+  /**
+   * Blocks until the cluster exists and no step of a restore is pending. Readers and writers of the
+   * log start after it.
+   */
+  public static void awaitCompletion(NodeContext node) {
+    node.cluster().awaitSettings();
+    List<TableCache<?>> steps =
+        List.of(
+            node.cluster().awaitTable(RouteConfirmation.TABLE),
+            node.cluster().awaitTable(LogRestart.TABLE));
+    BooleanSupplier isComplete =
+        () -> steps.stream().allMatch(step -> step.getEntry(Tables.SINGLETON_KEY).isEmpty());
+    node.health()
+        .addStartCheck(() ->
+            isComplete.getAsBoolean()
+                ? List.of()
+                : List.of(
+                    "the restore has not finished; the leading controller's /readyz has the details"));
+    Polling.waitUntil(Long.MAX_VALUE / 2, isComplete);
   }
 
   public void deleteRequest() throws IOException {
@@ -90,7 +121,7 @@ public final class MetadataRestore {
   }
 
   public static HistoryPrefix readPrefix(MetadataImage image) {
-    return ImageImport.readHistory(image).toPrefix(image.zxid());
+    return LineageHistory.ofImage(image).toPrefix(image.zxid());
   }
 
   private static MetadataImage fetchCopy(NodeContext node, Endpoint holder) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param discardLog every partition starts a new log
  * @param rehearsal the restored cluster sends no notifications; needs {@code discardLog}
- * @param lostNodes the holders of a copy of the metadata for which the restore does not wait
+ * @param lostNodes the nodes for which the restore does not wait
  */
 public record RestoreRequest(boolean discardLog, boolean rehearsal, List<String> lostNodes) {
   public static final String DIRECTORY_NAME = "restore";
@@ -34,6 +34,11 @@ public record RestoreRequest(boolean discardLog, boolean rehearsal, List<String>
       @JsonProperty("lost_nodes") @Nullable List<String> lostNodes) {
     return new RestoreRequest(
         discardLog, Boolean.TRUE.equals(rehearsal), lostNodes == null ? List.of() : lostNodes);
+  }
+
+  /** Returns whether this restore must use nothing that an earlier rehearsal left on the nodes. */
+  public boolean replacesRehearsal(boolean hasBackup) {
+    return discardLog && (hasBackup || !rehearsal);
   }
 
   /** Stores this request with {@code backup}, which may be empty. */

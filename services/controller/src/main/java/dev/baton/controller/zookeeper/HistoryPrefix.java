@@ -1,6 +1,5 @@
 package dev.baton.controller.zookeeper;
 
-import dev.baton.metadata.protocol.Lineage;
 import dev.baton.metadata.protocol.SeenMetadata;
 import java.util.List;
 import java.util.OptionalLong;
@@ -9,12 +8,10 @@ import java.util.OptionalLong;
 public record HistoryPrefix(long restoreTimeMs, List<LineageHistory.Epoch> epochs, long zxid) {
   /**
    * Of two histories that diverged, prefers the one that got further in their last common epoch.
-   * The other continued from old disks, and its higher transaction IDs mean nothing.
+   * The other continued from old disks, and its higher transaction IDs mean nothing. Both must have
+   * the same restore time; {@link Ancestry} compares others.
    */
   public boolean isAheadOf(HistoryPrefix other) {
-    if (restoreTimeMs != other.restoreTimeMs) {
-      return restoreTimeMs > other.restoreTimeMs;
-    }
     for (LineageHistory.Epoch epoch : epochs) {
       long endZxid = findEndZxid(epoch.id()).orElseThrow();
       long otherEndZxid = other.findEndZxid(epoch.id()).orElse(endZxid);
@@ -37,15 +34,19 @@ public record HistoryPrefix(long restoreTimeMs, List<LineageHistory.Epoch> epoch
     return OptionalLong.empty();
   }
 
+  /** {@code seen} must have this history's restore time. */
   boolean includesEssentials(SeenMetadata seen) {
-    Lineage lineage = seen.lineage();
-    if (lineage.restoreTimeMs() != restoreTimeMs) {
-      return lineage.restoreTimeMs() < restoreTimeMs;
-    }
+    return includesChange(seen.lineage().epoch(), seen.lineage().epochId(), seen.essentialZxid());
+  }
+
+  /** {@code changeZxid} is a transaction of {@code other}, which has the same restore time. */
+  boolean includesChange(HistoryPrefix other, long changeZxid) {
+    return includesChange(other.epochs.getLast().number(), other.epochs.getLast().id(), changeZxid);
+  }
+
+  private boolean includesChange(long epoch, long epochId, long changeZxid) {
     // The node may have been down for all listed epochs, or have seen an election after the image.
-    return lineage.epoch() < epochs.getFirst().number()
-        || seen.essentialZxid()
-            <= findEndZxid(lineage.epochId())
-                .orElse(lineage.epoch() > epochs.getLast().number() ? zxid : 0);
+    return epoch < epochs.getFirst().number()
+        || changeZxid <= findEndZxid(epochId).orElse(epoch > epochs.getLast().number() ? zxid : 0);
   }
 }

@@ -2,12 +2,16 @@ package dev.baton.controller.zookeeper;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.UnavailableException;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.Lineage;
 import dev.baton.metadata.protocol.MetadataRequest;
 import dev.baton.metadata.protocol.PageWrite;
 import dev.baton.metadata.protocol.SeenMetadata;
+import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.registry.Tables;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * loop.
  */
 final class LineageGuard {
-  private static final String SETTINGS_PATH =
-      PageStore.getTablePath(Tables.SETTINGS.name()) + "/key-" + Tables.SINGLETON_KEY;
+  private static final String SETTINGS_PATH = getSingletonPath(Tables.SETTINGS);
+  private static final String ANCESTRY_PATH = getSingletonPath(Ancestry.TABLE);
 
   private final PageStore store;
   private final RefusedNodes refusedNodes;
@@ -65,16 +69,18 @@ final class LineageGuard {
   /** Completes with the present lineage, or fails with {@link ConflictException}. */
   CompletableFuture<Lineage> checkRequest(MetadataRequest.Checked request) {
     SeenMetadata seen = request.seen();
-    if (seen != null && history.findMismatch(seen, request.cached()).isEmpty()) {
+    if (seen != null && history.includesTransactions(seen)) {
       return CompletableFuture.completedFuture(history.toLineage());
     }
     // This controller may have been deposed, or may not know of a restore yet.
     return store
-        .readPages(List.of(LineageHistory.PATH, SETTINGS_PATH), true)
+        .readPages(List.of(LineageHistory.PATH, ANCESTRY_PATH, SETTINGS_PATH), true)
         .thenApply(pages -> {
           history = LineageHistory.decodePage(pages.getFirst());
           Optional<LineageHistory.Mismatch> mismatch =
-              seen == null ? Optional.empty() : history.findMismatch(seen, request.cached());
+              seen == null
+                  ? Optional.empty()
+                  : history.findMismatch(seen, request.cached(), decodeAncestry(pages.get(1)));
           if (mismatch.isEmpty()) {
             return history.toLineage();
           }
@@ -89,5 +95,15 @@ final class LineageGuard {
           }
           throw new ConflictException(mismatch.get().describeFor(nodeName));
         });
+  }
+
+  private Ancestry decodeAncestry(StoredPage page) {
+    return Ancestry.readStored(
+        new MetadataImage(0, 0, page.data() == null ? Map.of() : Map.of(page.path(), page)),
+        history);
+  }
+
+  private static String getSingletonPath(Table<?> table) {
+    return PageStore.getTablePath(table.name()) + "/key-" + Tables.SINGLETON_KEY;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
+import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.Lineage;
 import dev.baton.metadata.protocol.SeenMetadata;
 import dev.baton.metadata.protocol.StoredPage;
@@ -67,6 +68,10 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
         FORMAT.unwrapPayload(requireNonNull(page.data()), source), LineageHistory.class, source);
   }
 
+  public static LineageHistory ofImage(MetadataImage image) {
+    return decodePage(requireNonNull(image.pages().get(PATH)));
+  }
+
   public byte[] toBytes() {
     return FORMAT.wrapPayload(Json.toBytes(this));
   }
@@ -99,23 +104,26 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
             .toList());
   }
 
-  Optional<Mismatch> findMismatch(SeenMetadata seen, boolean hasCaches) {
+  Optional<Mismatch> findMismatch(SeenMetadata seen, boolean hasCaches, Ancestry ancestry) {
     Lineage lineage = seen.lineage();
     if (lineage.originId() != originId) {
       return Optional.of(Mismatch.OTHER_CLUSTER);
     }
     if (restore != null && lineage.restoreTimeMs() < restore.timeMs()) {
-      if (!restore.discardedLog() && !restore.source().includesEssentials(seen)) {
+      if (!ancestry.includesEssentials(seen)) {
         return Optional.of(Mismatch.INCOMPLETE_RESTORE);
       }
       return hasCaches ? Optional.of(Mismatch.STALE_CACHES) : Optional.empty();
     }
-    return lineage.restoreTimeMs() == resolveRestoreTimeMs() && includesTransactions(seen)
-        ? Optional.empty()
-        : Optional.of(Mismatch.OUTDATED);
+    return includesTransactions(seen) ? Optional.empty() : Optional.of(Mismatch.OUTDATED);
   }
 
-  private boolean includesTransactions(SeenMetadata seen) {
+  /** Returns whether {@code seen} is a part of this history since its latest restore. */
+  boolean includesTransactions(SeenMetadata seen) {
+    if (seen.lineage().originId() != originId
+        || seen.lineage().restoreTimeMs() != resolveRestoreTimeMs()) {
+      return false;
+    }
     OptionalLong endZxid = toPrefix(Long.MAX_VALUE).findEndZxid(seen.lineage().epochId());
     return endZxid.isPresent()
         ? seen.zxid() <= endZxid.getAsLong()

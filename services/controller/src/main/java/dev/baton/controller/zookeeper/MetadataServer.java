@@ -128,6 +128,11 @@ public final class MetadataServer implements Service {
     return refusedNodes.describeAll();
   }
 
+  /** Returns a running node's proof that this server's metadata has lost committed changes. */
+  public Optional<String> findProofOfLoss() {
+    return refusedNodes.findProofOfLoss();
+  }
+
   public List<NodeCondition> listConditions() {
     return Stream.concat(
             findDamage().stream(),

@@ -20,6 +20,7 @@ import dev.baton.metadata.registry.Tables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -114,11 +115,46 @@ class EnvironmentRegistryTest {
             EnvironmentCounter.INITIAL.computeNextId(FeatureGate.ALL_ENABLED, lostTimeMs + 1_000))
         .isGreaterThan(lostId);
     assertThat(
-            EnvironmentCounter.skipLostIds(MetadataImage.EMPTY, lostTimeMs)
+            EnvironmentCounter.skipLostIds(MetadataImage.EMPTY, lostTimeMs, new Random(1))
                 .readTable(EnvironmentCounter.TABLE)
                 .values())
         .singleElement()
         .matches(counter -> counter.highestId() > lostId + 100_000);
+  }
+
+  @Test
+  void restoresOfOneImageContinueInDisjointIdRanges() {
+    Random random = new Random(1);
+    long timeMs = 1_800_000_000_000L;
+    MetadataImage restored = EnvironmentCounter.skipLostIds(MetadataImage.EMPTY, timeMs, random);
+    List<Integer> firstIds =
+        Stream.of(MetadataImage.EMPTY, MetadataImage.EMPTY, restored, restored)
+            .map(image -> EnvironmentCounter.skipLostIds(image, timeMs + 60_000, random))
+            .flatMap(image -> image.readTable(EnvironmentCounter.TABLE).values().stream())
+            .map(counter -> counter.computeNextId(FeatureGate.ALL_ENABLED, timeMs + 60_000))
+            .sorted()
+            .toList();
+
+    for (int index = 1; index < firstIds.size(); index++) {
+      assertThat(firstIds.get(index) - firstIds.get(index - 1)).isGreaterThan(100_000);
+    }
+  }
+
+  @Test
+  void restoreAvoidsTheIdRangeOfAnEarlierRestore() {
+    MetadataImage first = EnvironmentCounter.skipLostIds(MetadataImage.EMPTY, 0, new Random(1));
+    int usedId = first.readTable(EnvironmentCounter.TABLE).firstEntry().getValue().highestId() + 1;
+    Deletion deletion =
+        Deletion.ofEnvironment(new Environment(usedId, "a", List.of(0), List.of()), 1);
+    MetadataImage image =
+        MetadataImage.EMPTY.replaceTable(Tables.DELETIONS, Map.of(deletion.key(), deletion));
+
+    assertThat(
+            EnvironmentCounter.skipLostIds(image, 0, new Random(1))
+                .readTable(EnvironmentCounter.TABLE)
+                .values())
+        .singleElement()
+        .matches(counter -> Math.abs(counter.highestId() - usedId) > 100_000);
   }
 
   @Test

@@ -43,16 +43,16 @@ class RestoreTest {
 
     copies.put("b", createImage(20));
 
-    assertThat(selection.selectImage().zxid()).isEqualTo(20);
+    assertThat(selection.selectImage().image().zxid()).isEqualTo(20);
   }
 
   @Test
   void usesALostHoldersCopyOnlyIfItAnswers() {
-    assertThat(createSelection(List.of("b")).selectImage().zxid()).isEqualTo(10);
+    assertThat(createSelection(List.of("b")).selectImage().image().zxid()).isEqualTo(10);
 
     copies.put("b", createImage(20));
 
-    assertThat(createSelection(List.of("b")).selectImage().zxid()).isEqualTo(20);
+    assertThat(createSelection(List.of("b")).selectImage().image().zxid()).isEqualTo(20);
   }
 
   @Test

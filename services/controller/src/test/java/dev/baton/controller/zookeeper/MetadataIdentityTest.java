@@ -144,8 +144,8 @@ class MetadataIdentityTest {
     LineageHistory first = LineageHistory.createOrigin().withEpoch(1, 0);
     SeenMetadata seen = new SeenMetadata(first.toLineage(), 20, 0);
 
-    assertThat(first.withEpoch(2, 20).findMismatch(seen, true)).isEmpty();
-    assertThat(first.withEpoch(2, 19).withEpoch(3, 99).findMismatch(seen, true))
+    assertThat(first.withEpoch(2, 20).findMismatch(seen, true, Ancestry.EMPTY)).isEmpty();
+    assertThat(first.withEpoch(2, 19).withEpoch(3, 99).findMismatch(seen, true, Ancestry.EMPTY))
         .contains(LineageHistory.Mismatch.OUTDATED);
   }
 
@@ -223,7 +223,7 @@ class MetadataIdentityTest {
     assertThatThrownBy(() -> consumer.readTable(TABLE).join())
         .hasMessageContaining("its restore has not finished");
     assertThat(consumer.findRefusal()).isEmpty();
-    new ImageImport(ensemble.getServer(0)).importImage(files.readImage(), false);
+    importImage(files.readImage());
 
     assertThat(openStore(new SeenMetadataTracker("query-2", seenInImage)).readTable(TABLE).join())
         .isEqualTo(expected);
@@ -231,6 +231,35 @@ class MetadataIdentityTest {
         "the node that saw the lost route refuses",
         TestEnsemble.TIMEOUT,
         () -> waitForRefusal(tracker).contains("lacks routes or keys"));
+  }
+
+  @Test
+  void refusalSurvivesARestoreOfTheRefusedMetadata() throws IOException {
+    MetadataImage image = store.fetchImage(MetadataImage.EMPTY);
+    SeenMetadata seenInImage = tracker.findSeen().orElseThrow();
+    store
+        .commit(List.of(Tables.ROUTES.put(0, new Route(0, 1, List.of()), Versioned.ABSENT)))
+        .join();
+    store.readTable(Tables.ROUTES).join();
+    SeenMetadata seenLater = tracker.findSeen().orElseThrow();
+    stores.removeLast().close();
+
+    for (String diskName : List.of("first", "second")) {
+      stopServers();
+      startServers(diskName);
+      importImage(image);
+      image = MetadataImage.EMPTY.fetchChanges(ensemble.getServer(0)::handleRequest);
+    }
+
+    MetadataRequest read = new MetadataRequest.ReadTable(TABLE.name());
+    assertThat(
+            ensemble
+                .sendRequest(0, new MetadataRequest.Checked("a", seenInImage, false, read))
+                .lineage())
+        .isNotNull();
+    assertThatThrownBy(
+            () -> ensemble.sendRequest(0, new MetadataRequest.Checked("b", seenLater, false, read)))
+        .hasMessageContaining("lacks routes or keys");
   }
 
   @Test
@@ -256,6 +285,10 @@ class MetadataIdentityTest {
           .containsEntry("a", changed)
           .containsEntry("unchanged", unchanged);
     }
+  }
+
+  private void importImage(MetadataImage image) {
+    new ImageImport(ensemble.getServer(0)).importImage(image, Ancestry.ofImage(image), false);
   }
 
   private void putValue(String value) {

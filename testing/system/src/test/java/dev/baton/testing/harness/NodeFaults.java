@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.baton.cli.local.NodeCommandLine;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
+import dev.baton.verify.api.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.apache.commons.io.FileUtils;
 /** Kills, freezes and restarts a test cluster's processes, and replaces their disks. */
 public final class NodeFaults {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration PROBLEM_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
 
   private final ProcessCluster cluster;
@@ -128,6 +130,21 @@ public final class NodeFaults {
           .isEmpty();
     }
     cluster.logStep("ready " + names);
+  }
+
+  /** Waits until the node is unready for a reason that contains {@code expected}. */
+  public void waitForProblem(String name, String expected)
+      throws IOException, InterruptedException {
+    Deadline deadline = Deadline.after(PROBLEM_TIMEOUT);
+    String problem = "";
+    while (!problem.contains(expected) && !deadline.isExpired()) {
+      problem =
+          cluster
+              .local()
+              .waitUntilReady(name, Duration.ofMillis(100))
+              .orElseThrow(() -> new AssertionError(name + " is ready"));
+    }
+    assertThat(problem).contains(expected);
   }
 
   /**

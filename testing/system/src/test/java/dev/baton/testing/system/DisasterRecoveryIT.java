@@ -95,12 +95,12 @@ class DisasterRecoveryIT {
       nodes.restoreDisk(name);
     }
     nodes.launchNodes(Stream.concat(controllers.stream(), Stream.of("query-1", "blue-1")).toList());
-    waitForProblem("query-1", "older than what node query-1 has seen");
-    waitForProblem("blue-1", "older than what node blue-1 has seen");
+    nodes.waitForProblem("query-1", "older than what node query-1 has seen");
+    nodes.waitForProblem("blue-1", "older than what node blue-1 has seen");
     nodes.killNodes(controllers);
     nodes.wipeDisks(controllers);
     nodes.launchNodes(controllers);
-    waitForProblem("controller-1", "no new cluster is created");
+    nodes.waitForProblem("controller-1", "no new cluster is created");
 
     runProcedure("Two or three controllers have lost their disks");
     assertIngestAndAllEvents();
@@ -214,20 +214,6 @@ class DisasterRecoveryIT {
         "query-1 has metadata",
         TIMEOUT,
         () -> Files.exists(nodes.getDataDirectory("query-1").resolve("metadata-copy")));
-  }
-
-  private void waitForProblem(String name, String expected)
-      throws IOException, InterruptedException {
-    Deadline deadline = Deadline.after(TIMEOUT);
-    String problem = "";
-    while (!problem.contains(expected) && !deadline.isExpired()) {
-      problem =
-          cluster
-              .local()
-              .waitUntilReady(name, Duration.ofMillis(100))
-              .orElseThrow(() -> new AssertionError(name + " is ready"));
-    }
-    assertThat(problem).contains(expected);
   }
 
   private IngestTenant createTenant(String name, int partition) {
