@@ -53,6 +53,8 @@ public enum Feature {
   CLIENT_PROPERTY_CHANGES(2),
 
   DELETION_VERSIONS(3),
+  /** A scan reports which deletions it has applied. */
+  SCAN_DELETION_VERSIONS(4),
   SHARED_QUOTAS(3),
   WIDE_CASE_FOLDING(3),
   RULE_GAPS(3),

@@ -25,7 +25,9 @@ import dev.baton.scan.aggregate.DerivedMetricException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
@@ -174,7 +176,8 @@ record QueryRunner(
 
   /**
    * Starts with {@code admittedPass}. If that is null, it starts with {@code query}, and throws
-   * {@link ManyGroupsException} instead of counting groups.
+   * {@link ManyGroupsException} instead of counting groups. It starts again if two scans have
+   * applied different deletions.
    */
   private byte[] runPasses(
       Coordinator.Query query,
@@ -188,6 +191,7 @@ record QueryRunner(
 
     ShardOperation firstOperation = query.operation();
     Coordinator.Query pass = Objects.requireNonNullElse(admittedPass, query);
+    NavigableSet<Long> deletionVersions = new TreeSet<>();
     while (true) {
       long queryId = ThreadLocalRandom.current().nextLong();
       try (QueryMemoryPool.Reservation memory =
@@ -201,6 +205,16 @@ record QueryRunner(
         if (abort != null) {
           firstOperation = planDerivation.apply(firstOperation, abort.message());
           pass = query.withPass(query.consistency(), firstOperation);
+          continue;
+        }
+        received.stream()
+            .map(ShardReply::deletionVersion)
+            .filter(Objects::nonNull)
+            .forEach(deletionVersions::add);
+        if (deletionVersions.size() > 1) {
+          query = query.withDeletionVersion(deletionVersions.last());
+          pass = query.withPass(query.consistency(), firstOperation);
+          deletionVersions.clear();
           continue;
         }
         MergeTask merge =

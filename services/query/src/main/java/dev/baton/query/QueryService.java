@@ -83,7 +83,7 @@ public final class QueryService implements Service {
       QueryMemoryPool memory,
       FeatureGate features,
       LongSupplier wallClockMs) {
-    ShardExecutor executor = new ShardExecutor(shards, scheduler, memory);
+    ShardExecutor executor = new ShardExecutor(shards, features, scheduler, memory);
     executor.addMethods(node.rpc());
     this.features = features;
     this.wallClockMs = wallClockMs;

@@ -80,6 +80,7 @@ final class InMemoryShards implements Shards {
   final Set<Integer> corruptPartitions = ConcurrentHashMap.newKeySet();
   volatile History history = new History(0, List.of());
   volatile Runnable openListener = () -> {};
+  volatile Runnable snapshotListener = () -> {};
   volatile long stalenessMs;
   volatile long deletionVersion;
 
@@ -110,6 +111,13 @@ final class InMemoryShards implements Shards {
                 : block);
   }
 
+  /** Erases blocks in all partitions, as the deletion with {@code version}. */
+  synchronized void deleteBlocks(int environmentId, long endSequence, long version) {
+    List.copyOf(blocksByPartition.keySet())
+        .forEach(partition -> eraseBlocks(partition, environmentId, endSequence));
+    deletionVersion = version;
+  }
+
   /** Replaces two consecutive blocks by {@code merged}, which has the rows of both. */
   synchronized void mergeBlocks(int partition, int index, byte[] merged) {
     List<MemoryBlock> blocks = blocksByPartition.get(partition);
@@ -131,6 +139,7 @@ final class InMemoryShards implements Shards {
   public synchronized ShardSnapshot acquireSnapshot(int partition) {
     List<MemoryBlock> blocks = List.copyOf(blocksByPartition.getOrDefault(partition, List.of()));
     openSnapshotCount.incrementAndGet();
+    snapshotListener.run();
     return new ShardSnapshot() {
       @Override
       public Checkpoint checkpoint() {

@@ -47,6 +47,33 @@ class StaleMetadataTest {
   }
 
   @Test
+  void answerHasADeletionInAllPartitionsOrInNone() {
+    for (int partition = 0; partition < TestQueryCluster.PARTITION_COUNT; partition++) {
+      for (InMemoryShards node : cluster.nodes) {
+        node.appendBlock(partition, ENVIRONMENT, encodeEvent());
+      }
+    }
+    cluster.nodes.get(1).deleteBlocks(ENVIRONMENT, 1, DELETION.version());
+    // The other nodes get the deletion only after they have acquired their snapshots.
+    cluster.nodes.forEach(
+        node -> node.openListener = () -> node.deleteBlocks(ENVIRONMENT, 1, DELETION.version()));
+
+    assertThat(countEvents()).isZero();
+  }
+
+  @Test
+  void deletionBetweenTheSnapshotsOfOneNodeAppliesToAllOfThem() {
+    for (InMemoryShards node : cluster.nodes) {
+      for (int partition = 0; partition < TestQueryCluster.PARTITION_COUNT; partition++) {
+        node.appendBlock(partition, ENVIRONMENT, encodeEvent());
+      }
+      node.snapshotListener = () -> node.deleteBlocks(ENVIRONMENT, 1, DELETION.version());
+    }
+
+    assertThat(countEvents()).isZero();
+  }
+
+  @Test
   void queryFailsIfBothReplicasLackADeletion() {
     cluster.confirmEnvironment = environment -> environment.withDeletion(DELETION);
     cluster.nodes.getLast().deletionVersion = DELETION.version();

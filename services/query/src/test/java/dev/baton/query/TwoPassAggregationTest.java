@@ -83,6 +83,34 @@ final class TwoPassAggregationTest {
     assertThat(answer.findValuesAsText("first_sequence")).contains("7");
   }
 
+  @Test
+  void startsAgainAfterADeletionBetweenThePasses() {
+    List<TestEvent> deleted =
+        IntStream.range(0, 100)
+            .mapToObj(id -> new TestEvent("api", 0, 1_000_000, Map.of("user", "deleted-" + id)))
+            .toList();
+    for (int partition = 0; partition < TestQueryCluster.PARTITION_COUNT; partition++) {
+      cluster.appendEvents(partition, TestQueryCluster.ENVIRONMENT, deleted);
+    }
+    appendEvents(generateEvents());
+    cluster.passListener =
+        operation -> {
+          if (operation instanceof ShardOperation.CandidateAggregation) {
+            cluster.nodes.forEach(
+                node -> node.deleteBlocks(TestQueryCluster.ENVIRONMENT, deleted.size(), 1));
+          }
+        };
+    String spec =
+        "{'breakdowns': ['user', 'zone'], 'calculations': [{'op': 'COUNT'}, {'op': 'P99', 'column': 'duration'}], 'limit': 10, 'start_time': 0, 'end_time': 100}";
+
+    JsonNode duringDeletion = cluster.runQuery("api", spec).required("results");
+
+    assertThat(duringDeletion)
+        .hasSize(10)
+        .isEqualTo(cluster.runQuery("api", spec).required("results"));
+    assertThat(duringDeletion.toString()).doesNotContain("deleted");
+  }
+
   /** Small or mostly negative values make the bounds too loose, so that one pass must follow. */
   @ParameterizedTest
   @CsvSource({

@@ -45,6 +45,11 @@ public final class Coordinator {
           reportedRange);
     }
 
+    /** Returns a query that only replicas with the deletions up to {@code version} answer. */
+    public Query withDeletionVersion(long version) {
+      return new Query(environmentId, version, partitions, consistency, operation, reportedRange);
+    }
+
     /** Returns a query whose answer states {@code range}. */
     public Query withReportedRange(TimeRange range) {
       return new Query(environmentId, deletionVersion, partitions, consistency, operation, range);

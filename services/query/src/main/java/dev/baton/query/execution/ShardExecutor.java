@@ -2,6 +2,7 @@ package dev.baton.query.execution;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPool;
@@ -38,6 +39,7 @@ public final class ShardExecutor {
   private static final long POSITION_WAIT_MS = 500;
 
   private final Shards shards;
+  private final FeatureGate features;
   private final QueryScheduler scheduler;
   private final QueryMemoryPool memory;
 
@@ -50,8 +52,10 @@ public final class ShardExecutor {
   /** A cancellation can overtake its request, because only calls of one method are ordered. */
   private final SequencedSet<Long> cancelledQueryIds = new LinkedHashSet<>();
 
-  public ShardExecutor(Shards shards, QueryScheduler scheduler, QueryMemoryPool memory) {
+  public ShardExecutor(
+      Shards shards, FeatureGate features, QueryScheduler scheduler, QueryMemoryPool memory) {
     this.shards = shards;
+    this.features = features;
     this.scheduler = scheduler;
     this.memory = memory;
   }
@@ -116,7 +120,7 @@ public final class ShardExecutor {
             dashboards.runScan(
                 request,
                 refresh ->
-                    new ShardScan(request, shards, tasks, reservation, refresh)
+                    new ShardScan(request, shards, features, tasks, reservation, refresh)
                         .start(scheduler.threadCount())))
         .whenComplete((_, failure) -> {
           slot.close();

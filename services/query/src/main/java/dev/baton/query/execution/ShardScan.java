@@ -2,6 +2,8 @@ package dev.baton.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
@@ -47,6 +49,7 @@ final class ShardScan {
 
   private final ShardRequest request;
   private final Shards shards;
+  private final FeatureGate features;
   private final QueryScheduler.TaskGroup tasks;
   private final MemoryMeter memory;
 
@@ -57,16 +60,19 @@ final class ShardScan {
   private final List<ScanWorker> workers = new ArrayList<>();
   private final List<CompletableFuture<Void>> otherWorkers = new ArrayList<>();
   private @Nullable Refresh refresh;
+  private long deletionVersion;
 
   ShardScan(
       ShardRequest request,
       Shards shards,
+      FeatureGate features,
       QueryScheduler.TaskGroup tasks,
       MemoryMeter memory,
       @Nullable Refresh refresh) {
     this.refresh = refresh;
     this.request = request;
     this.shards = shards;
+    this.features = features;
     this.tasks = tasks;
     this.memory = memory.withCancellation(tasks::checkActive);
   }
@@ -88,7 +94,9 @@ final class ShardScan {
     if (refresh != null) {
       refresh.storeStates();
     }
-    return new ShardReply(coverage, refusals, partials);
+    Long reportedVersion =
+        features.isEnabled(Feature.SCAN_DELETION_VERSIONS) ? deletionVersion : null;
+    return new ShardReply(coverage, refusals, partials, reportedVersion, null);
   }
 
   /**
@@ -96,8 +104,7 @@ final class ShardScan {
    * one.
    */
   private boolean startWorkers(int threadCount) {
-    long deletionVersion = shards.getDeletionVersion(request.environmentId());
-    request.partitions().forEach(this::acquireSnapshot);
+    acquireSnapshots();
     if (refresh != null && !refresh.loadStates(coverage, deletionVersion)) {
       refresh = null;
     }
@@ -106,6 +113,18 @@ final class ShardScan {
       otherWorkers.add(tasks.submitTask(workers.get(i)));
     }
     return !workers.isEmpty();
+  }
+
+  /** Repeats until no deletion has arrived meanwhile, so that all have {@link #deletionVersion}. */
+  private void acquireSnapshots() {
+    do {
+      snapshots.values().forEach(ShardSnapshot::close);
+      snapshots.clear();
+      coverage.clear();
+      refusals.clear();
+      deletionVersion = shards.getDeletionVersion(request.environmentId());
+      request.partitions().forEach(this::acquireSnapshot);
+    } while (deletionVersion != shards.getDeletionVersion(request.environmentId()));
   }
 
   private void acquireSnapshot(int partition) {
@@ -135,11 +154,10 @@ final class ShardScan {
 
   /** Refuses if either side lacks a deletion that the answer must reflect. */
   private void checkDeletions() {
-    long knownVersion = shards.getDeletionVersion(request.environmentId());
-    if (knownVersion == Deletion.FINAL_VERSION) {
+    if (deletionVersion == Deletion.FINAL_VERSION) {
       throw new UnavailableException("the environment has been deleted");
     }
-    if (request.deletionVersion() != null && knownVersion < request.deletionVersion()) {
+    if (request.deletionVersion() != null && deletionVersion < request.deletionVersion()) {
       throw new UnavailableException("its node has not loaded the environment's latest deletion");
     }
   }

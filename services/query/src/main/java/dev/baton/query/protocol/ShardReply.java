@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param refusals the reason for each partition that the node cannot serve
  * @param partials one partial result for each scan thread; only together do they match {@code
  *     coverage}
+ * @param deletionVersion that of all snapshots in {@code coverage}; null below feature level 4
  * @param abort if present, the reply has nothing else
  */
 public record ShardReply(
     List<Coverage> coverage,
     Map<Integer, String> refusals,
     List<byte[]> partials,
+    @Nullable Long deletionVersion,
     @Nullable ScanAbort abort) {
   private static final int COVERAGE_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
 
@@ -35,12 +37,13 @@ public record ShardReply(
       Map<Integer, String> reasons,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           Map<Integer, History> histories,
+      @Nullable Long deletionVersion,
       @Nullable ScanAbort abort) {
-    static final Details NONE = new Details(Map.of(), Map.of(), null);
+    static final Details NONE = new Details(Map.of(), Map.of(), null, null);
   }
 
   public ShardReply(List<Coverage> coverage, Map<Integer, String> refusals, List<byte[]> partials) {
-    this(coverage, refusals, partials, null);
+    this(coverage, refusals, partials, null, null);
   }
 
   /** Returns the reply for {@code abort}, or throws {@code failure} if there is none. */
@@ -49,6 +52,7 @@ public record ShardReply(
         List.of(),
         Map.of(),
         List.of(),
+        null,
         abort.orElseThrow(() -> new CompletionException(Futures.unwrapCause(failure))));
   }
 
@@ -73,7 +77,8 @@ public record ShardReply(
    */
   byte[] toBytes() {
     ByteBuffer prefixes = ByteBuffer.allocate(coverage.size() * COVERAGE_BYTES);
-    Details details = new Details(refusals, Coverage.collectHistories(coverage), abort);
+    Details details =
+        new Details(refusals, Coverage.collectHistories(coverage), deletionVersion, abort);
     for (Coverage prefix : coverage) {
       prefixes
           .putInt(prefix.partition())
@@ -102,6 +107,10 @@ public record ShardReply(
       coverage.add(history == null ? prefix : prefix.withHistory(history));
     }
     return new ShardReply(
-        coverage, details.reasons(), frames.subList(2, frames.size()), details.abort());
+        coverage,
+        details.reasons(),
+        frames.subList(2, frames.size()),
+        details.deletionVersion(),
+        details.abort());
   }
 }
