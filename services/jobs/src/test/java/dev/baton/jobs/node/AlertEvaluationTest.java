@@ -178,7 +178,8 @@ class AlertEvaluationTest {
     cluster.logServer.shiftWallClock(jumpMs);
     simulation.advanceTime(5_000);
     assertThat(readStatus().eventCount()).as("one clock cannot expire the period").isEqualTo(1000);
-    cluster.getProcess("job-1").shiftWallClock(jumpMs);
+    cluster.logServer.shiftWallClock(-jumpMs);
+    cluster.skipTime(jumpMs);
     simulation.advanceTime(5_000);
     assertThat(readStatus().eventCount()).isZero();
   }

@@ -54,8 +54,7 @@ class RuleEditTest {
   void shorterPeriodKeepsRecentCounts() {
     long jumpMs =
         263_520_000 - cluster.logServer.wallClockMs() % 263_520_000 + Duration.ofDays(2).toMillis();
-    cluster.logServer.shiftWallClock(jumpMs);
-    cluster.getProcess("job-1").shiftWallClock(jumpMs);
+    cluster.skipTime(jumpMs);
     putSlo(formatSlo());
     sendEventEachSecond(5);
     putSlo(formatSlo().replace("366", "1"));

@@ -97,6 +97,9 @@ final class SimulatedJobCluster {
   private long revision;
   private long countingClockNs;
 
+  /** Of the controllers, and of each job node at its start. */
+  private long wallClockShiftMs;
+
   SimulatedJobCluster(Simulation simulation) {
     this(simulation, FeatureGate.SUPPORTED_LEVEL, _ -> JobLimits.ofHeap(768 << 20));
   }
@@ -121,6 +124,7 @@ final class SimulatedJobCluster {
   /** Replaces the node by one that has none of its state. */
   void restartNode(String name) {
     SimulatedProcess process = new SimulatedProcess(simulation, name);
+    process.shiftWallClock(wallClockShiftMs);
     Optional.ofNullable(processes.put(name, process)).ifPresent(SimulatedProcess::crash);
     SimulatedProcess deferredLoop = new SimulatedProcess(simulation, name);
     Optional.ofNullable(deferredLoops.put(name, deferredLoop)).ifPresent(SimulatedProcess::crash);
@@ -166,6 +170,18 @@ final class SimulatedJobCluster {
                 () -> listStateSequences(process),
                 sender,
                 meters.get(name))));
+  }
+
+  void shiftAllWallClocks(long deltaMs) {
+    wallClockShiftMs += deltaMs;
+    logServer.shiftWallClock(deltaMs);
+    processes.values().forEach(process -> process.shiftWallClock(deltaMs));
+  }
+
+  /** Has the effect of an outage of all job nodes, without its virtual time. */
+  void skipTime(long durationMs) {
+    shiftAllWallClocks(durationMs);
+    NODE_NAMES.forEach(this::restartNode);
   }
 
   void assignPartition(int partition, String nodeName) {
