@@ -35,6 +35,7 @@ import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.node.NodeStatus;
 import dev.baton.node.SeenMetadataFile;
+import dev.baton.node.WallClocks;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
@@ -208,6 +209,9 @@ public final class NodeProcess {
         .addMethod(
             KnownLevel.METHOD,
             _ -> CompletableFuture.completedFuture(new KnownLevel(features.level())));
+    node.rpc()
+        .addMethod(
+            WallClocks.METHOD, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
     node.rpc()
         .addMethod(
             NodeStatus.createMethod(features),

@@ -58,6 +58,8 @@ public enum Feature {
   SHARED_QUOTAS(3),
   WIDE_CASE_FOLDING(3),
   RULE_GAPS(3),
+  /** Job nodes read the wall clocks of the controllers. */
+  WALL_CLOCKS(4),
   PACKED_STATUS(3),
 
   /** Replicas tell writers how far they have read. */

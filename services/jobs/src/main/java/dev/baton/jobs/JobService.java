@@ -19,6 +19,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.JobStateSequences;
 import dev.baton.node.NodeContext;
+import dev.baton.node.WallClocks;
 import dev.baton.node.Widening;
 import io.micrometer.core.instrument.Gauge;
 import java.net.InetAddress;
@@ -71,6 +72,7 @@ public final class JobService {
                 cluster.awaitTable(RuleGroup.TABLE),
                 cluster.awaitTable(Tables.DELETIONS),
                 () -> JobStateSequences.listSequences(cluster.rpc(), nodes.listValues()),
+                () -> WallClocks.readControllerClocks(cluster.rpc(), nodes.listValues()),
                 cluster.awaitSettings().describesRehearsal()
                     ? JobService::refuseNotification
                     : sender,

@@ -30,6 +30,7 @@ import java.util.random.RandomGenerator;
  * @param snapshotLoop compresses snapshots
  * @param countingClockNs measures the time that counting takes
  * @param peerSequences see {@link dev.baton.node.JobStateSequences#listSequences}
+ * @param controllerClocks see {@link dev.baton.node.WallClocks#readControllerClocks}
  */
 public record JobContext(
     String nodeName,
@@ -48,6 +49,7 @@ public record JobContext(
     TableCache<RuleGroup> ruleGroups,
     TableCache<Deletion> deletions,
     Supplier<CompletableFuture<List<Long>>> peerSequences,
+    Supplier<List<CompletableFuture<Long>>> controllerClocks,
     NotificationSender sender,
     MeterRegistry meters) {
   private static final long APPEND_TIMEOUT_MS = 5_000;

@@ -53,6 +53,7 @@ public final class JobNode implements Service {
   private final EventLoop loop;
   private final JobRegistrations registrations;
   private final GapRecovery gapRecovery;
+  private final JobClock clock;
   private @Nullable Session session;
   private boolean isClosed;
   private volatile List<PartitionWorker> workers = List.of();
@@ -67,6 +68,7 @@ public final class JobNode implements Service {
     loop = context.loop();
     registrations = new JobRegistrations(context.metadata(), context.settings());
     gapRecovery = new GapRecovery(context);
+    clock = new JobClock(context);
     loop.execute(this::startSession);
   }
 
@@ -234,7 +236,7 @@ public final class JobNode implements Service {
           new StateFollower(requireNonNull(registered.partitions().get(context.systemPartition())));
       cursor =
           context.log().openCursor(context.systemPartition(), follower.progress().checkpoint());
-      pool = new WorkerPool(context, follower, registered);
+      pool = new WorkerPool(context, follower, clock, registered);
       deferredPool = new DeferredPool(context, follower);
       evaluationPool = new EvaluationPool(context, follower);
       coordinator = new Coordinator(context, follower, registrations);
@@ -264,6 +266,7 @@ public final class JobNode implements Service {
 
     void runDueSteps() {
       if (equals(session)) {
+        clock.runDueSteps();
         if (follower.isRecovered()) {
           pool.runDueSteps();
           deferredPool.runDueSteps();
@@ -319,6 +322,7 @@ public final class JobNode implements Service {
                       + "\" skipped events because they could not keep up; simplify them, or add job nodes");
       conditions =
           Stream.of(
+                  clock.describeFaults(follower),
                   pool.describeFaults(),
                   coordinator.describeFaults(),
                   suspensions,

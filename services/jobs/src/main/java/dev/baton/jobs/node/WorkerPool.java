@@ -9,7 +9,6 @@ import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.CountingProgress;
 import dev.baton.jobs.state.DeferredRange;
-import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.worker.BatchCounter;
 import dev.baton.jobs.worker.PartitionWorker;
 import dev.baton.jobs.worker.ResultBudget;
@@ -38,6 +37,7 @@ final class WorkerPool {
 
   private final JobContext context;
   private final StateFollower follower;
+  private final JobClock clock;
   private final ConsumerProgress registered;
   private final SortedMap<Integer, PartitionWorker> workers = new TreeMap<>();
   private final List<WorkerThread> threads;
@@ -45,9 +45,11 @@ final class WorkerPool {
   private final RepeatedStep commitStep;
   private int startedWorkerCount;
 
-  WorkerPool(JobContext context, StateFollower follower, ConsumerProgress registered) {
+  WorkerPool(
+      JobContext context, StateFollower follower, JobClock clock, ConsumerProgress registered) {
     this.context = context;
     this.follower = follower;
+    this.clock = clock;
     this.registered = registered;
     threads =
         context.workerLoops().stream()
@@ -82,7 +84,7 @@ final class WorkerPool {
 
   private CompletableFuture<?> appendCommits() {
     assignWorkers();
-    if (workers.isEmpty()) {
+    if (workers.isEmpty() || !clock.hasSample()) {
       return CompletableFuture.completedFuture(null);
     }
     if (follower.state().isUpgraded()) {
@@ -102,10 +104,8 @@ final class WorkerPool {
         .thenComposeAsync(
             prepared ->
                 context.appendRecord(
-                    new JobRecord.Tick(
-                        loop.wallClockMs(),
-                        follower.extrapolateTimeMs(loop.monotonicMs()),
-                        prepared.stream().flatMap(Optional::stream).toList()),
+                    clock.createTick(
+                        follower, prepared.stream().flatMap(Optional::stream).toList()),
                     follower),
             loop);
   }

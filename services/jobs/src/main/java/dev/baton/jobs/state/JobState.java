@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * and not thread-safe.
  *
  * <p>Job time never decreases. It advances with the nodes' monotonic clocks, and jumps ahead only
- * as far as the wall clocks of two nodes agree.
+ * as far as a tick and its append time agree; see {@code JobClock}.
  *
  * <p>In version 1, evaluation is part of the fold, so every node evaluates every rule. From version
  * 2, one node evaluates each environment and logs the outcome. Version 3 adds gaps, and resolves

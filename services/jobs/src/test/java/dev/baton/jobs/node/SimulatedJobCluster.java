@@ -96,6 +96,7 @@ final class SimulatedJobCluster {
   private final Map<String, Integer> environmentIdsByRuleId = new HashMap<>();
   private long revision;
   private long countingClockNs;
+  private final long wallClockOffsetMs;
 
   /** Of the controllers, and of each job node at its start. */
   private long wallClockShiftMs;
@@ -113,6 +114,7 @@ final class SimulatedJobCluster {
     metadata = new SimulatedMetadata(network);
     logServer = new SimulatedProcess(simulation, RemoteLog.HOST);
     log = new InMemoryPartitionedLog(logServer);
+    wallClockOffsetMs = logServer.wallClockMs() - simulation.nowMs();
     ALL_PARTITIONS.forEach(partition -> assignPartition(partition, NODE_NAMES.get(partition)));
     NODE_NAMES.forEach(this::restartNode);
   }
@@ -168,8 +170,14 @@ final class SimulatedJobCluster {
                 client.watchTable(RuleGroup.TABLE).join(),
                 client.watchTable(Tables.DELETIONS).join(),
                 () -> listStateSequences(process),
+                () -> List.of(CompletableFuture.completedFuture(readWallClockMs())),
                 sender,
                 meters.get(name))));
+  }
+
+  /** Returns the time of the controllers. */
+  long readWallClockMs() {
+    return simulation.nowMs() + wallClockOffsetMs + wallClockShiftMs;
   }
 
   void shiftAllWallClocks(long deltaMs) {
