@@ -188,8 +188,12 @@ final class BrokerLauncher {
         LogServerStartup.retryUntilAvailable(() -> Futures.awaitResult(table.readPartitions()));
     TopicLayout layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
     Map<String, Long> trimOffsets = new HashMap<>();
-    partitions.forEach((partition, segments) ->
-        trimOffsets.put(layout.getPartition(partition).toString(), segments.logStart()));
+    partitions.forEach((partition, segments) -> {
+      // A trial partition's logStart says nothing about the records of the log that it shares.
+      if (layout.getOwner(partition) == partition) {
+        trimOffsets.put(layout.getPartition(partition).toString(), segments.logStart());
+      }
+    });
     return new DiskRecovery(
         VerifiedDisk.verifyDisk(disk, clusterId.toString(), nodeId, counter.isStale(), trimOffsets),
         peers,
