@@ -35,6 +35,10 @@ public final class ClientSettings {
   private static final Pattern SECRET_KEYS =
       Pattern.compile(".*(password|secret|passphrase|jaas\\.config|\\.key)");
 
+  static {
+    ResponseSizeLimit.installLimit();
+  }
+
   private final String address;
   private final Map<String, String> clientProperties;
 

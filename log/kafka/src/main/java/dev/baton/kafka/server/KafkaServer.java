@@ -1,6 +1,7 @@
 package dev.baton.kafka.server;
 
 import dev.baton.common.Service;
+import dev.baton.kafka.client.ResponseSizeLimit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -43,6 +44,10 @@ import org.slf4j.LoggerFactory;
 final class KafkaServer implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaRaftServer.class);
   private static final Duration LEADER_HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  static {
+    ResponseSizeLimit.installLimit();
+  }
 
   private final SharedServer shared;
   private final KafkaRaftManager<?> raftManager;
