@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -30,6 +31,9 @@ public final class WebConsole {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+
+  /** Concurrent requests, which need no key, share one copy of each file. */
+  private static final Map<String, HttpResponse> RESOURCES = new ConcurrentHashMap<>();
 
   private WebConsole() {}
 
@@ -91,6 +95,10 @@ public final class WebConsole {
   }
 
   private static HttpResponse loadResource(String name) {
+    return RESOURCES.computeIfAbsent(name, WebConsole::readResource);
+  }
+
+  private static HttpResponse readResource(String name) {
     String contentType =
         CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1)) + "; charset=utf-8";
     try (InputStream input = requireNonNull(WebConsole.class.getResourceAsStream(name))) {

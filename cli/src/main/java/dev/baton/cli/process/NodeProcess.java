@@ -39,6 +39,7 @@ import dev.baton.node.WallClocks;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpServer;
+import dev.baton.transport.http.RequestHead;
 import dev.baton.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -217,13 +218,13 @@ public final class NodeProcess {
             NodeStatus.createMethod(features),
             _ -> CompletableFuture.completedFuture(health.getStatus().restrictTo(features)));
     node.http()
-        .addRoute(
+        .addNonBlockingRoute(
             "GET",
             "/healthz",
             _ ->
                 HttpResponse.ofJson(
                     200, Map.of("name", node.self().name(), "pid", ProcessHandle.current().pid())));
-    node.http().addRoute("GET", "/readyz", this::reportReadiness);
+    node.http().addNonBlockingRoute("GET", "/readyz", this::reportReadiness);
     node.http().addRoute("GET", "/metrics", this::reportMetrics);
   }
 
@@ -250,7 +251,7 @@ public final class NodeProcess {
   }
 
   /** HAProxy lets the requests in progress finish after a 404, and can end them after a 503. */
-  private HttpResponse reportReadiness(HttpRequest request) {
+  private HttpResponse reportReadiness(RequestHead request) {
     NodeStatus status = health.getStatus();
     if (!status.isReady()) {
       boolean isDraining =

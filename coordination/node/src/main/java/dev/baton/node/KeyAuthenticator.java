@@ -12,9 +12,11 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.http.RequestHead;
 import dev.baton.transport.rpc.RpcMethod;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class KeyAuthenticator {
     environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
     environments.addListener(this::indexEnvironment);
     lease = new KeyLease(node);
+    node.http().addClientIdentifier(this::identifyClient);
     node.rpc()
         .addMethod(
             HAS_VERSIONS, request -> CompletableFuture.completedFuture(hasVersions(request)));
@@ -110,6 +113,16 @@ public final class KeyAuthenticator {
     String key = findKey(request);
     return key != null
         && environmentsByKey.containsKey(new ApiKey(ApiKey.Kind.INGEST, Secrets.hashSecret(key)));
+  }
+
+  /** Each key has a share of its own, because an ingest key may be public. */
+  private OptionalInt identifyClient(RequestHead request) {
+    String key = findKey(request);
+    String hash = key == null ? "" : Secrets.hashSecret(key);
+    return Arrays.stream(ApiKey.Kind.values())
+            .anyMatch(kind -> environmentsByKey.containsKey(new ApiKey(kind, hash)))
+        ? OptionalInt.of(hash.hashCode())
+        : OptionalInt.empty();
   }
 
   private static @Nullable String findKey(RequestHead request) {

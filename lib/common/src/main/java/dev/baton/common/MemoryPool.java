@@ -4,6 +4,11 @@ package dev.baton.common;
 public enum MemoryPool {
   /** Bodies of HTTP requests other than ingest. */
   API_REQUESTS(2),
+  /**
+   * What a port's unauthenticated connections hold, and what its others hold between requests. It
+   * is part of the heap that a {@link MemoryPlan} leaves unassigned.
+   */
+  CONNECTIONS(3),
   /** Unread responses on a node that serves no events. */
   SMALL_RESPONSES(1),
   /** Unread query results, exports and administrative lists. */

@@ -32,6 +32,7 @@ public final class Listener implements Service {
 
   private final PauseDetector pauses = new PauseDetector(ThreadEventLoop::readMonotonicMs);
   private final long maxConnectionCount = computeConnectionLimit();
+  private final ConnectionMemory memory;
   private final ChannelGroup connections;
   private final Channel serverChannel;
   private volatile @Nullable SslContext tls;
@@ -44,7 +45,9 @@ public final class Listener implements Service {
       Endpoint bind,
       @Nullable SslContext tls,
       NetworkThreads threads,
+      ConnectionMemory memory,
       Consumer<ChannelPipeline> addHandlers) {
+    this.memory = memory;
     this.tls = tls;
     connections = new DefaultChannelGroup(threads.selectLoop(), true);
     ChannelFuture bound =
@@ -133,7 +136,7 @@ public final class Listener implements Service {
   }
 
   private void acceptConnection(Channel channel, Consumer<ChannelPipeline> addHandlers) {
-    if (connections.size() >= maxConnectionCount) {
+    if (connections.size() >= maxConnectionCount && !memory.evictUnauthenticatedConnection()) {
       channel.close();
       return;
     }
@@ -145,6 +148,7 @@ public final class Listener implements Service {
           .addLast(TlsContexts.extendHandshakeTimeout(currentTls.newHandler(channel.alloc())));
     }
     addHandlers.accept(channel.pipeline());
+    memory.openAccount(channel);
     connections.add(channel);
   }
 

@@ -29,7 +29,8 @@ class ListenerTest {
               .execute(() -> countAfterFirstIteration.complete(acceptedCount.get()));
         };
     try (NetworkThreads threads = new NetworkThreads(1);
-        Listener _ = new Listener(endpoint, null, threads, countConnection)) {
+        Listener _ =
+            new Listener(endpoint, null, threads, new ConnectionMemory(), countConnection)) {
       // The connections queue up, because the listener's own thread opens them.
       threads
           .selectLoop()

@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
@@ -78,6 +79,7 @@ class TlsTest {
     try (HttpServer server =
             HttpServer.start(endpoint, issueFiles(authority), threads, MemoryPool.SMALL_RESPONSES);
         HttpClient client = HttpClient.newBuilder().sslContext(trust).version(version).build()) {
+      server.addClientIdentifier(_ -> OptionalInt.of(1));
       server.addRoute(
           "POST", "/echo", request -> HttpResponse.of(200, "text/plain", request.body()));
       IntFunction<HttpRequest> createRequest =

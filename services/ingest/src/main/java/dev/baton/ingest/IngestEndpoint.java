@@ -140,7 +140,7 @@ final class IngestEndpoint implements StreamingHandler {
       decoder = protocol.selectDecoder(head);
       pipeline.refusals().checkEnvironment(environment.id());
       pipeline.encoders().checkBacklog(environment.id());
-      reservation = pipeline.budget().openReservation(environment.id());
+      reservation = pipeline.budget().openReservation(environment.id(), head.getHeapBytes());
       String contentLength = head.header("content-length");
       body =
           new BodyBuffer(

@@ -89,7 +89,7 @@ public final class IngestService {
           node.http().addStreamingRoute("OPTIONS", path, CrossOrigin::answerPreflight);
         });
     node.http()
-        .addRoute(
+        .addNonBlockingRoute(
             "POST",
             "/grpc.health.v1.Health/Check",
             _ -> GrpcResponses.createHealthReply(node.health().getStatus().isReady()));

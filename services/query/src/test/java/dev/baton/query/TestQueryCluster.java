@@ -25,6 +25,7 @@ import dev.baton.query.limits.QueryMemoryPool;
 import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.replica.Shards;
+import dev.baton.transport.http.ClientIdentifier;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
@@ -170,6 +171,9 @@ final class TestQueryCluster implements AutoCloseable, RpcClient, HttpRouter {
       String method, String pathPattern, Function<HttpRequest, HttpResponse> handler) {
     routes.computeIfAbsent(pathPattern, _ -> new ArrayList<>()).add(handler);
   }
+
+  @Override
+  public void addClientIdentifier(ClientIdentifier identifier) {}
 
   @Override
   public void addStreamingRoute(String method, String pathPattern, StreamingHandler handler) {

@@ -5,7 +5,6 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -21,8 +20,18 @@ final class BlockingRequest implements BodyReceiver {
    */
   private static final int OVERHEAD_BYTES = 8 << 10;
 
-  private record BufferedRequest(RequestHead head, byte[] body, CompletionStage<Void> abandonment)
+  private record BufferedRequest(
+      RequestHead head, byte @Nullable [] bytes, CompletionStage<Void> abandonment)
       implements HttpRequest {
+    @Override
+    public byte[] body() {
+      if (bytes == null) {
+        throw new UnavailableException(
+            "this node did not know the key yet when the request arrived; send it again");
+      }
+      return bytes;
+    }
+
     @Override
     public @Nullable String header(String name) {
       return head.header(name);
@@ -45,17 +54,26 @@ final class BlockingRequest implements BodyReceiver {
   private final RequestMemory.Reservation memory;
   private final CompletableFuture<Void> abandonment = new CompletableFuture<>();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private boolean isBodyDiscarded;
 
   BlockingRequest(
       RequestHead head,
       Function<HttpRequest, HttpResponse> handler,
       Consumer<HttpResponse> responder,
-      RequestMemory memory) {
+      RequestMemory memory,
+      int clientId) {
     this.head = head;
     this.handler = handler;
     this.responder = responder;
-    int clientId = Objects.hash(head.header("authorization"), head.header("x-honeycomb-team"));
     this.memory = memory.openReservation(clientId, this::refuseStalledUpload);
+    this.memory.reserveBytes(Exchange.OVERHEAD_BYTES + head.getHeapBytes(), false);
+  }
+
+  /** Runs the handler at once, so that the client cannot prolong the request's use of memory. */
+  BodyReceiver startWithoutBody() {
+    isBodyDiscarded = true;
+    onEnd();
+    return BodyReceiver.DISCARD;
   }
 
   @Override
@@ -93,7 +111,8 @@ final class BlockingRequest implements BodyReceiver {
 
   private HttpResponse runHandler() {
     try {
-      return handler.apply(new BufferedRequest(head, body.toByteArray(), abandonment));
+      return handler.apply(
+          new BufferedRequest(head, isBodyDiscarded ? null : body.toByteArray(), abandonment));
     } catch (Throwable failure) {
       return HttpErrors.toJsonResponse(HttpErrors.classifyFailure(failure));
     } finally {

@@ -3,6 +3,7 @@ package dev.baton.transport.http;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.transport.ConnectionErrors;
+import dev.baton.transport.ConnectionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * sent all of it.
  */
 final class Exchange {
+  /** The objects of an exchange, its stream and its response's headers. */
+  static final int OVERHEAD_BYTES = 1 << 10;
+
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
 
   private final ChannelHandlerContext context;
@@ -34,11 +38,10 @@ final class Exchange {
     this.responseWriter = responseWriter;
   }
 
-  void receiveHead(
-      RouteTable routes, String method, String target, RouteTable.HeaderLookup headers) {
-    contentType = headers.findHeader("content-type");
+  void receiveHead(RouteTable routes, ReceivedHead head, ConnectionMemory.Account connection) {
+    contentType = head.headers().findHeader("content-type");
     try {
-      receiver = routes.dispatchRequest(method, target, headers, this::sendResponse);
+      receiver = routes.dispatchRequest(head, connection, this::sendResponse);
     } catch (RuntimeException e) {
       sendFailure(e);
     }
@@ -129,6 +132,7 @@ final class Exchange {
       context.executor().execute(() -> sendResponse(response));
     } else if (!isAnswered) {
       isAnswered = true;
+      contentType = null;
       runningHandler = null;
       abortBody();
       try {

@@ -3,14 +3,17 @@ package dev.baton.transport.http;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.transport.ConnectionErrors;
+import dev.baton.transport.ConnectionMemory;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -32,8 +35,21 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   /** How long a draining connection waits for a request that may already be on its way. */
   private static final long DRAIN_DELAY_MS = 300;
 
+  /** A decoded message, and the memory of its header or trailer fields. */
+  private record Message(HttpObject object, int fieldBytes) {
+    int estimateBytes() {
+      return Exchange.OVERHEAD_BYTES / 2
+          + fieldBytes
+          + (object instanceof HttpRequest head
+              ? head.method().name().length() + head.uri().length()
+              : 0)
+          + (object instanceof HttpContent chunk ? chunk.content().readableBytes() : 0);
+    }
+  }
+
   private final ServerContext server;
-  private final Deque<HttpObject> backlog = new ArrayDeque<>(2);
+  private final ConnectionMemory.Account account;
+  private final Deque<Message> backlog = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
   private boolean isKeepAlive;
   private boolean isDraining;
@@ -42,14 +58,41 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   private boolean isProcessing;
   private int idleTickCount;
 
-  Http1Handler(ServerContext server) {
+  /** The memory of the fields that the decoder has parsed for its next message. */
+  private int parsedFieldBytes;
+
+  private long backlogBytes;
+  private long unsentBytes;
+
+  Http1Handler(ServerContext server, ConnectionMemory.Account account) {
     this.server = server;
+    this.account = account;
+  }
+
+  /** Returns a factory for the decoder that reports each field, also of an incomplete head. */
+  HttpHeadersFactory meterFields(DefaultHttpHeadersFactory factory) {
+    return factory
+        .withNameValidator(name -> {
+          factory.getNameValidator().validateName(name);
+          parsedFieldBytes += ReceivedHead.estimateFieldBytes(name, "");
+        })
+        .withValueValidator(value -> {
+          factory.getValueValidator().validate(value);
+          parsedFieldBytes += value.length();
+        });
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    backlog.add((HttpObject) message);
+    backlog.add(new Message((HttpObject) message, parsedFieldBytes));
+    backlogBytes += backlog.getLast().estimateBytes();
+    parsedFieldBytes = 0;
     processBacklog(context);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    reportHeldBytes();
   }
 
   @Override
@@ -62,7 +105,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     if (exchange != null) {
       exchange.abandonRequest();
     }
-    backlog.forEach(ReferenceCountUtil::release);
+    backlog.forEach(message -> ReferenceCountUtil.release(message.object()));
     backlog.clear();
   }
 
@@ -106,11 +149,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     try {
       finishExchangeIfComplete(context);
       while (!backlog.isEmpty() && canProcessMessage(context)) {
-        HttpObject message = backlog.remove();
+        Message message = backlog.remove();
+        backlogBytes -= message.estimateBytes();
         try {
           processMessage(context, message);
         } finally {
-          ReferenceCountUtil.release(message);
+          ReferenceCountUtil.release(message.object());
         }
         finishExchangeIfComplete(context);
       }
@@ -118,6 +162,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     } finally {
       isProcessing = false;
     }
+    reportHeldBytes();
+  }
+
+  private void reportHeldBytes() {
+    account.setHeldBytes(parsedFieldBytes + backlogBytes + unsentBytes);
   }
 
   private boolean canProcessMessage(ChannelHandlerContext context) {
@@ -125,7 +174,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         && (exchange == null ? context.channel().isWritable() : !exchange.isRequestEnded());
   }
 
-  private void processMessage(ChannelHandlerContext context, HttpObject message) {
+  private void processMessage(ChannelHandlerContext context, Message queued) {
+    HttpObject message = queued.object();
     if (exchange == null) {
       exchange = new Exchange(context, response -> writeResponse(context, response));
       idleTickCount = 0;
@@ -139,7 +189,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
               "malformed HTTP request: " + message.decoderResult().cause().getMessage()));
       closeAfterFlush(context);
     } else if (message instanceof HttpRequest head) {
-      startRequest(context, current, head);
+      startRequest(context, current, head, queued.fieldBytes());
     } else {
       current.receiveData(((HttpContent) message).content());
       if (message instanceof LastHttpContent) {
@@ -148,13 +198,17 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void startRequest(ChannelHandlerContext context, Exchange current, HttpRequest head) {
+  private void startRequest(
+      ChannelHandlerContext context, Exchange current, HttpRequest head, int fieldBytes) {
     boolean isPersistent =
         head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
     boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
     // A client that is refused in place of "100 Continue" may or may not send its body.
     isKeepAlive = isPersistent && !expectsContinue;
-    current.receiveHead(server.routes(), head.method().name(), head.uri(), head.headers()::get);
+    current.receiveHead(
+        server.routes(),
+        new ReceivedHead(head.method().name(), head.uri(), head.headers()::get, fieldBytes),
+        account);
     if (expectsContinue && !current.isAnswered()) {
       isKeepAlive = isPersistent;
       context.writeAndFlush(
@@ -174,7 +228,15 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     HttpUtil.setKeepAlive(message, isKeepAlive);
     ChannelFuture write =
         context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    server.unsentResponses().trackWrite(context, write, response.body().length);
+    server.unsentResponses().trackWrite(context, account, write, response);
+    if (!write.isDone()) {
+      int sizeBytes = UnsentResponses.estimateUntrackedBytes(account, response);
+      unsentBytes += sizeBytes;
+      write.addListener(_ -> {
+        unsentBytes -= sizeBytes;
+        reportHeldBytes();
+      });
+    }
     processBacklog(context);
   }
 

@@ -1,10 +1,12 @@
 package dev.baton.transport.http;
 
 import dev.baton.transport.ConnectionErrors;
+import dev.baton.transport.ConnectionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -18,6 +20,7 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** Serves an HTTP/2 connection. Owned by the connection's network thread. */
 final class Http2Handler extends Http2ConnectionHandler {
@@ -31,6 +34,12 @@ final class Http2Handler extends Http2ConnectionHandler {
 
   private final ServerContext server;
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
+  private final ConnectionMemory.Account account;
+
+  /** The memory of each answered stream that is still open. Until then its handler reserves it. */
+  private final Map<Integer, Integer> answeredStreamBytes = new HashMap<>();
+
+  private long totalAnsweredBytes;
   private boolean isFlushScheduled;
   private int idleTickCount;
 
@@ -38,15 +47,17 @@ final class Http2Handler extends Http2ConnectionHandler {
       Http2ConnectionDecoder decoder,
       Http2ConnectionEncoder encoder,
       Http2Settings settings,
-      ServerContext server) {
+      ServerContext server,
+      ConnectionMemory.Account account) {
     super(decoder, encoder, settings);
+    this.account = account;
     this.server = server;
     StreamListener listener = new StreamListener();
     decoder.frameListener(listener);
     connection().addListener(listener);
   }
 
-  static Http2Handler create(ServerContext server) {
+  static Http2Handler create(ServerContext server, ConnectionMemory.Account account) {
     final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2Handler, Builder> {
       Http2Handler buildHandler() {
         initialSettings(
@@ -63,7 +74,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       @Override
       protected Http2Handler build(
           Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-        return new Http2Handler(decoder, encoder, settings, server);
+        return new Http2Handler(decoder, encoder, settings, server, account);
       }
     }
     return new Builder().buildHandler();
@@ -73,6 +84,13 @@ final class Http2Handler extends Http2ConnectionHandler {
   public void handlerAdded(ChannelHandlerContext context) throws Exception {
     super.handlerAdded(context);
     decoder().flowController().incrementWindowSize(connection().connectionStream(), WINDOW_BYTES);
+  }
+
+  /** Also runs after each read. */
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    super.flush(context);
+    reportHeldBytes(context);
   }
 
   @Override
@@ -98,6 +116,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       context.channel().close();
       return;
     }
+    reportHeldBytes(context);
     Map.copyOf(exchanges)
         .forEach((streamId, exchange) -> {
           if (!exchange.checkBodyProgress(server.timeouts())) {
@@ -113,11 +132,21 @@ final class Http2Handler extends Http2ConnectionHandler {
     ConnectionErrors.closeConnection(context, cause);
   }
 
+  /** The outbound buffer also has the replies to control frames. */
+  private void reportHeldBytes(ChannelHandlerContext context) {
+    ChannelOutboundBuffer unsent = context.channel().unsafe().outboundBuffer();
+    account.setHeldBytes(
+        totalAnsweredBytes + (unsent == null ? 0 : unsent.totalPendingWriteBytes()));
+  }
+
   private void writeResponse(
       ChannelHandlerContext context, int streamId, HttpResponse response, boolean omitsBody) {
     if (!exchanges.containsKey(streamId)) {
       return;
     }
+    int sizeBytes = UnsentResponses.estimateUntrackedBytes(account, response);
+    answeredStreamBytes.put(streamId, sizeBytes);
+    totalAnsweredBytes += sizeBytes;
     boolean hasBody = response.body().length > 0 && !omitsBody;
     boolean hasTrailers = !response.trailers().isEmpty();
     Http2Headers headers =
@@ -128,7 +157,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       ByteBuf body = Unpooled.wrappedBuffer(response.body());
       ChannelFuture write =
           encoder().writeData(context, streamId, body, 0, !hasTrailers, context.newPromise());
-      server.unsentResponses().trackWrite(context, write, response.body().length);
+      server.unsentResponses().trackWrite(context, account, write, response);
     }
     if (hasTrailers) {
       writeHeaders(context, streamId, convertHeaders(response.trailers()), true);
@@ -196,6 +225,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     public void onStreamClosed(Http2Stream stream) {
+      totalAnsweredBytes -= Objects.requireNonNullElse(answeredStreamBytes.remove(stream.id()), 0);
       Exchange exchange = exchanges.remove(stream.id());
       if (exchange != null) {
         exchange.abandonRequest();
@@ -206,12 +236,18 @@ final class Http2Handler extends Http2ConnectionHandler {
         ChannelHandlerContext context, int streamId, Http2Headers headers) {
       idleTickCount = 0;
       String method = String.valueOf(headers.method());
+      boolean omitsBody = method.equals("HEAD");
       Exchange exchange =
-          new Exchange(
-              context,
-              response -> writeResponse(context, streamId, response, method.equals("HEAD")));
+          new Exchange(context, response -> writeResponse(context, streamId, response, omitsBody));
       exchanges.put(streamId, exchange);
-      exchange.receiveHead(server.routes(), method, String.valueOf(headers.path()), headers::get);
+      int fieldBytes = 0;
+      for (Map.Entry<CharSequence, CharSequence> field : headers) {
+        fieldBytes += ReceivedHead.estimateFieldBytes(field.getKey(), field.getValue());
+      }
+      exchange.receiveHead(
+          server.routes(),
+          new ReceivedHead(method, String.valueOf(headers.path()), headers::get, fieldBytes),
+          account);
       if (!exchange.isAnswered() && headers.contains("expect", "100-continue", true)) {
         writeHeaders(context, streamId, new DefaultHttp2Headers().status("100"), false);
       }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionStage;
 
 /** A request with its whole body. */
 public interface HttpRequest extends RequestHead {
+  /** Throws {@code UnavailableException} if the credentials were unknown when the head arrived. */
   byte[] body();
 
   /**

@@ -6,11 +6,13 @@ import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.TlsFiles;
+import dev.baton.transport.ConnectionMemory;
 import dev.baton.transport.Listener;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,15 @@ public final class HttpServer implements HttpRouter, Service {
 
   static final long DRAIN_TIMEOUT_MS = 6_000;
   private static final long RECONNECT_INTERVAL_MS = 250;
+  private static final int ANONYMOUS_REQUEST_BYTES = 4 << 20;
 
   private final RouteTable routes = new RouteTable();
   private final RequestMemory requestMemory =
       new RequestMemory(
           Math.clamp(MemoryPool.API_REQUESTS.limitBytes(), 8 << 20, 256 << 20),
           ThreadEventLoop::readMonotonicMs);
+  private final RequestMemory anonymousMemory =
+      new RequestMemory(ANONYMOUS_REQUEST_BYTES, ThreadEventLoop::readMonotonicMs);
   private final Listener listener;
   private volatile int weightPercent = FULL_WEIGHT_PERCENT;
 
@@ -35,13 +40,15 @@ public final class HttpServer implements HttpRouter, Service {
       @Nullable TlsFiles tls,
       NetworkThreads threads,
       HttpTimeouts timeouts,
-      long maxUnsentBytes) {
+      long maxUnsentBytes,
+      ConnectionMemory connectionMemory) {
     ServerContext server = new ServerContext(routes, timeouts, new UnsentResponses(maxUnsentBytes));
     listener =
         new Listener(
             bind,
             tls == null ? null : TlsContexts.createForHttpServer(tls),
             threads,
+            connectionMemory,
             pipeline ->
                 pipeline
                     .addFirst(new WeightResponder(() -> weightPercent))
@@ -51,7 +58,8 @@ public final class HttpServer implements HttpRouter, Service {
   /** Returns once {@code bind} is listening. */
   public static HttpServer start(
       Endpoint bind, @Nullable TlsFiles tls, NetworkThreads threads, MemoryPool responses) {
-    return new HttpServer(bind, tls, threads, HttpTimeouts.DEFAULT, responses.limitBytes());
+    return new HttpServer(
+        bind, tls, threads, HttpTimeouts.DEFAULT, responses.limitBytes(), new ConnectionMemory());
   }
 
   /** Adds {@code problems} to each 503 that precedes {@link #markStarted}. */
@@ -103,7 +111,20 @@ public final class HttpServer implements HttpRouter, Service {
     routes.addRoute(
         method,
         pathPattern,
-        (head, responder) -> new BlockingRequest(head, handler, responder, requestMemory));
+        (head, responder) -> {
+          OptionalInt clientId = routes.identifyClient(head);
+          // Anonymous clients cannot be told apart, so each route has a share.
+          return clientId.isPresent()
+              ? new BlockingRequest(head, handler, responder, requestMemory, clientId.getAsInt())
+              : new BlockingRequest(
+                      head, handler, responder, anonymousMemory, pathPattern.hashCode())
+                  .startWithoutBody();
+        });
+  }
+
+  @Override
+  public void addClientIdentifier(ClientIdentifier identifier) {
+    routes.addClientIdentifier(identifier);
   }
 
   @Override

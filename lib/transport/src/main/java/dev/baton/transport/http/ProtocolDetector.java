@@ -1,10 +1,12 @@
 package dev.baton.transport.http;
 
 import dev.baton.transport.ConnectionErrors;
+import dev.baton.transport.ConnectionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.List;
@@ -45,15 +47,19 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     if (input.readableBytes() < Integer.BYTES) {
       return;
     }
+    ConnectionMemory.Account account = ConnectionMemory.getAccount(context.channel());
     if (input.getInt(input.readerIndex()) == HTTP2_PREFACE_START) {
-      context.pipeline().addLast(Http2Handler.create(server));
+      context.pipeline().addLast(Http2Handler.create(server, account));
     } else {
+      Http1Handler handler = new Http1Handler(server, account);
       HttpDecoderConfig limits =
           new HttpDecoderConfig()
+              .setHeadersFactory(handler.meterFields(DefaultHttpHeadersFactory.headersFactory()))
+              .setTrailersFactory(handler.meterFields(DefaultHttpHeadersFactory.trailersFactory()))
               .setMaxInitialLineLength(MAX_HEAD_BYTES)
               .setMaxHeaderSize(MAX_HEAD_BYTES)
               .setMaxChunkSize(Integer.MAX_VALUE);
-      context.pipeline().addLast(new HttpServerCodec(limits), new Http1Handler(server));
+      context.pipeline().addLast(new HttpServerCodec(limits), handler);
     }
     context.pipeline().remove(this);
   }

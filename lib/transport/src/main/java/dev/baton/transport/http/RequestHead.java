@@ -11,4 +11,9 @@ public interface RequestHead {
   String pathParameter(String name);
 
   @Nullable String queryParameter(String name);
+
+  /** Returns the memory that this head occupies. */
+  default int getHeapBytes() {
+    return 0;
+  }
 }

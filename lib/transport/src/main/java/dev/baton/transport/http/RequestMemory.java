@@ -7,8 +7,8 @@ import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the memory of blocking requests, in fair shares by client. A client is not yet
- * authenticated, and can pose as many, so stalled uploads also give way. Thread-safe.
+ * Bounds the memory of blocking requests, in fair shares by client. Stalled uploads give way.
+ * Thread-safe.
  */
 final class RequestMemory {
   /** A client alone may hold two thirds. */
@@ -46,7 +46,6 @@ final class RequestMemory {
   final class Reservation {
     private final int clientId;
     private final Runnable onEviction;
-    private int shareId;
     private long heldBytes;
     private long lastProgressMs;
     private boolean isReleased;
@@ -56,18 +55,12 @@ final class RequestMemory {
       this.onEviction = onEviction;
     }
 
-    /**
-     * Throws {@link UnavailableException} if it cannot. The last call has {@code isComplete}. A
-     * request without a body, such as a health check, competes with no upload for its share.
-     */
+    /** Throws {@link UnavailableException} if it cannot. The last call has {@code isComplete}. */
     void reserveBytes(int byteCount, boolean isComplete) {
       synchronized (RequestMemory.this) {
         lastProgressMs = monotonicMs.getAsLong();
         uploads.remove(this);
-        if (heldBytes == 0) {
-          shareId = isComplete ? ~clientId : clientId;
-        }
-        while (isReleased || !shares.tryAcquire(shareId, byteCount, MAX_SHARE_RATIO)) {
+        while (isReleased || !shares.tryAcquire(clientId, byteCount, MAX_SHARE_RATIO)) {
           if (isReleased || !tryEvictUpload(lastProgressMs)) {
             throw new UnavailableException("the node has too many requests in progress");
           }
@@ -82,7 +75,7 @@ final class RequestMemory {
     /** Idempotent. */
     void releaseBytes() {
       synchronized (RequestMemory.this) {
-        shares.release(shareId, heldBytes);
+        shares.release(clientId, heldBytes);
         heldBytes = 0;
         isReleased = true;
         uploads.remove(this);

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.InvalidInputException;
+import dev.baton.transport.ConnectionMemory;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,11 +49,16 @@ final class RouteTable {
   }
 
   private record RoutedHead(
-      List<String> pattern, List<String> segments, QueryStringDecoder uri, HeaderLookup headers)
+      List<String> pattern, List<String> segments, QueryStringDecoder uri, ReceivedHead received)
       implements RequestHead {
     @Override
+    public int getHeapBytes() {
+      return received.estimateRoutedBytes(segments.size());
+    }
+
+    @Override
     public @Nullable String header(String name) {
-      CharSequence value = headers.findHeader(name.toLowerCase(Locale.ROOT));
+      CharSequence value = received.headers().findHeader(name.toLowerCase(Locale.ROOT));
       return value == null ? null : value.toString();
     }
 
@@ -87,6 +95,7 @@ final class RouteTable {
     @Nullable CharSequence findHeader(String lowerCaseName);
   }
 
+  private final List<ClientIdentifier> identifiers = new CopyOnWriteArrayList<>();
   private volatile List<Route> routes = List.of();
   private volatile boolean isComplete;
   private volatile Supplier<List<String>> startProblems = List::of;
@@ -99,6 +108,16 @@ final class RouteTable {
             .toList();
   }
 
+  void addClientIdentifier(ClientIdentifier identifier) {
+    identifiers.add(identifier);
+  }
+
+  OptionalInt identifyClient(RequestHead head) {
+    return identifiers.stream()
+        .flatMapToInt(identifier -> identifier.identifyClient(head).stream())
+        .findFirst();
+  }
+
   void setStartProblems(Supplier<List<String>> problems) {
     startProblems = problems;
   }
@@ -109,20 +128,25 @@ final class RouteTable {
 
   /** Starts the handler of the request, or answers that there is none. */
   BodyReceiver dispatchRequest(
-      String method, String target, HeaderLookup headers, Consumer<HttpResponse> responder) {
+      ReceivedHead received,
+      ConnectionMemory.Account connection,
+      Consumer<HttpResponse> responder) {
+    String method = received.method();
     boolean hasAllRoutes = isComplete;
-    QueryStringDecoder uri = new QueryStringDecoder(target);
+    QueryStringDecoder uri = new QueryStringDecoder(received.target());
     List<String> segments = splitPath(uri.rawPath());
     String routedMethod = method.equals("HEAD") ? "GET" : method;
     for (Route route : routes) {
       if (route.method().equals(routedMethod) && route.matchesPath(segments)) {
-        return route
-            .handler()
-            .startRequest(new RoutedHead(route.pattern(), segments, uri, headers), responder);
+        RoutedHead head = new RoutedHead(route.pattern(), segments, uri, received);
+        if (!connection.isAuthenticated() && identifyClient(head).isPresent()) {
+          connection.markAuthenticated();
+        }
+        return route.handler().startRequest(head, responder);
       }
     }
     responder.accept(
-        refuseRequest(method, new RoutedHead(List.of(), segments, uri, headers), hasAllRoutes));
+        refuseRequest(method, new RoutedHead(List.of(), segments, uri, received), hasAllRoutes));
     return BodyReceiver.DISCARD;
   }
 

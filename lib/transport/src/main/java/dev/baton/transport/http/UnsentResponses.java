@@ -1,5 +1,6 @@
 package dev.baton.transport.http;
 
+import dev.baton.transport.ConnectionMemory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.List;
  * clients whose responses have waited longest. Thread-safe.
  */
 final class UnsentResponses {
-  /** Smaller bodies are bounded by the number of connections and streams. */
+  /** Smaller bodies count towards the memory of their connection. */
   private static final int MIN_TRACKED_BYTES = 4 << 10;
 
   private record Entry(ChannelHandlerContext context, int sizeBytes) {}
@@ -24,10 +25,29 @@ final class UnsentResponses {
     this.maxBytes = maxBytes;
   }
 
-  /** Counts {@code sizeBytes} until {@code write} completes. */
-  void trackWrite(ChannelHandlerContext context, ChannelFuture write, int sizeBytes) {
-    if (sizeBytes >= MIN_TRACKED_BYTES && !write.isDone()) {
-      addEntry(write, new Entry(context, sizeBytes)).forEach(evicted -> evicted.context().close());
+  /** Returns the memory of an unsent {@code response} that {@link #trackWrite} does not count. */
+  static int estimateUntrackedBytes(ConnectionMemory.Account connection, HttpResponse response) {
+    int sizeBytes = Exchange.OVERHEAD_BYTES;
+    for (String value : response.headers().values()) {
+      sizeBytes += value.length();
+    }
+    return sizeBytes + (isTracked(connection, response) ? 0 : response.body().length);
+  }
+
+  /** An anonymous client must not evict the responses of the others. */
+  private static boolean isTracked(ConnectionMemory.Account connection, HttpResponse response) {
+    return response.body().length >= MIN_TRACKED_BYTES && connection.isAuthenticated();
+  }
+
+  /** Counts a large body until {@code write} completes. */
+  void trackWrite(
+      ChannelHandlerContext context,
+      ConnectionMemory.Account connection,
+      ChannelFuture write,
+      HttpResponse response) {
+    if (isTracked(connection, response) && !write.isDone()) {
+      addEntry(write, new Entry(context, response.body().length))
+          .forEach(evicted -> evicted.context().close());
       write.addListener(_ -> removeEntry(write));
     }
   }

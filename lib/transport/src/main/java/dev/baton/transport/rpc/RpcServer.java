@@ -5,6 +5,7 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.MemberCertificates;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.transport.ConnectionMemory;
 import dev.baton.transport.Listener;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
@@ -27,6 +28,7 @@ public final class RpcServer implements RpcRouter, Service {
             bind,
             tls == null ? null : TlsContexts.createForRpcServer(tls),
             threads,
+            new ConnectionMemory(),
             pipeline -> pipeline.addLast(new ServerConnection(handshake, this::dispatchCall)));
   }
 

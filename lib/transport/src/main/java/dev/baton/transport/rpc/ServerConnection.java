@@ -3,6 +3,7 @@ package dev.baton.transport.rpc;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.transport.ConnectionErrors;
+import dev.baton.transport.ConnectionMemory;
 import dev.baton.transport.TlsContexts;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,6 +60,7 @@ final class ServerConnection extends FrameHandler {
     } else {
       handshake.verifyAnswer(hello, challenge, payload);
       markAuthenticated(channel);
+      ConnectionMemory.getAccount(channel).markAuthenticated();
     }
   }
 

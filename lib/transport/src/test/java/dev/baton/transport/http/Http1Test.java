@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
 import dev.baton.common.TestPorts;
+import dev.baton.transport.ConnectionMemory;
 import dev.baton.transport.NetworkThreads;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +19,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -297,7 +300,10 @@ class Http1Test {
   }
 
   private HttpServer startServer(HttpTimeouts timeouts) {
-    HttpServer started = new HttpServer(endpoint, null, threads, timeouts, 40 << 20);
+    HttpServer started =
+        new HttpServer(endpoint, null, threads, timeouts, 40 << 20, new ConnectionMemory());
+    started.addClientIdentifier(
+        head -> OptionalInt.of(Objects.hashCode(head.header("authorization"))));
     started.addRoute(
         "POST", "/echo", request -> HttpResponse.of(200, "text/plain", request.body()));
     return started;

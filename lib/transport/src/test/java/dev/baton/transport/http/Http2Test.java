@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.Endpoint;
 import dev.baton.common.TestPorts;
+import dev.baton.transport.ConnectionMemory;
 import dev.baton.transport.NetworkThreads;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -12,16 +13,17 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.HexFormat;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 class Http2Test {
-  private static final int DATA = 0;
-  private static final int HEADERS = 1;
-  private static final int RST_STREAM = 3;
-  private static final int SETTINGS = 4;
-  private static final int GOAWAY = 7;
-  private static final int END_STREAM = 1;
-  private static final int END_HEADERS = 4;
+  static final int DATA = 0;
+  static final int HEADERS = 1;
+  static final int RST_STREAM = 3;
+  static final int SETTINGS = 4;
+  static final int GOAWAY = 7;
+  static final int END_STREAM = 1;
+  static final int END_HEADERS = 4;
   private static final String POST_ROOT_HEADERS = "838684";
   private static final String CANCEL = "00000008";
 
@@ -29,8 +31,11 @@ class Http2Test {
   void connectionSurvivesTheCancellationOfAllItsStreams() throws IOException {
     Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
     try (NetworkThreads threads = new NetworkThreads(1);
-        HttpServer server = new HttpServer(endpoint, null, threads, HttpTimeouts.DEFAULT, 1 << 20);
+        HttpServer server =
+            new HttpServer(
+                endpoint, null, threads, HttpTimeouts.DEFAULT, 1 << 20, new ConnectionMemory());
         Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      server.addClientIdentifier(_ -> OptionalInt.of(1));
       server.addRoute("POST", "/", _ -> HttpResponse.ofJson(200, true));
       socket.setSoTimeout(30_000);
       DataOutputStream output =
@@ -52,8 +57,11 @@ class Http2Test {
   void reconnectionRequestAdmitsAStreamThatWasOnItsWay() throws IOException {
     Endpoint endpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
     try (NetworkThreads threads = new NetworkThreads(1);
-        HttpServer server = new HttpServer(endpoint, null, threads, HttpTimeouts.DEFAULT, 1 << 20);
+        HttpServer server =
+            new HttpServer(
+                endpoint, null, threads, HttpTimeouts.DEFAULT, 1 << 20, new ConnectionMemory());
         Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      server.addClientIdentifier(_ -> OptionalInt.of(1));
       server.addRoute("POST", "/", _ -> HttpResponse.ofJson(200, true));
       socket.setSoTimeout(30_000);
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
@@ -73,7 +81,7 @@ class Http2Test {
     }
   }
 
-  private static void writeFrame(
+  static void writeFrame(
       DataOutputStream output, int type, int flags, int streamId, String payloadHex)
       throws IOException {
     byte[] payload = HexFormat.of().parseHex(payloadHex);

@@ -38,6 +38,7 @@ public final class BookieAuthentication implements BookieAuthProvider.Factory {
               .anyMatch(
                   secret -> Secrets.isSameSecret(presented, PeerSecurity.deriveToken(secret)));
       if (hasToken && (hasCertificate || credentials.tls() == null)) {
+        HandshakeGuard.admitCurrentConnection();
         completion.operationComplete(Code.OK, null);
       } else {
         sender.operationComplete(Code.UnauthorizedAccessException, null);

@@ -4,6 +4,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
+import dev.baton.bookkeeper.security.HandshakeGuard;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
@@ -102,6 +103,7 @@ final class EmbeddedBookie implements Service {
       server =
           new BookieServer(
               configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);
+      HandshakeGuard.guardServer(server);
       attemptTask(this::markRestoredIfDue);
       server.start();
     } catch (IOException

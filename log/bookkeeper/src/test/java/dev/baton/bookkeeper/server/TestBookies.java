@@ -165,6 +165,10 @@ final class TestBookies implements AutoCloseable {
     FileUtils.deleteDirectory(getDisk(index).toFile());
   }
 
+  Endpoint getEndpoint(int index) {
+    return servers.get(index).endpoint();
+  }
+
   Path getDisk(int index) {
     return directory.resolve(servers.get(index).name());
   }

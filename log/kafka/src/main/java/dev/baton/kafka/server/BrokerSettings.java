@@ -1,6 +1,7 @@
 package dev.baton.kafka.server;
 
 import dev.baton.common.ClusterCredentials;
+import dev.baton.common.MemoryPlan;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
 import dev.baton.kafka.client.FailureTimeouts;
@@ -20,6 +21,11 @@ import java.util.stream.Collectors;
  */
 final class BrokerSettings {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
+
+  private static final int MAX_LOGIN_REQUEST_BYTES = 4 << 10;
+
+  /** The heap that a connection's TLS buffers occupy. */
+  private static final int CONNECTION_BYTES = 64 << 10;
 
   private BrokerSettings() {}
 
@@ -103,6 +109,12 @@ final class BrokerSettings {
 
   private static void addSecurity(Map<String, String> properties, ClusterCredentials credentials) {
     properties.putAll(PeerSecurity.createCommonProperties(credentials));
+    // Before a peer authenticates, Kafka allocates the length that it declares, up to this limit.
+    properties.put("sasl.server.max.receive.size", Integer.toString(MAX_LOGIN_REQUEST_BYTES));
+    // A limit on all connections would let one host lock the members out.
+    properties.put(
+        "max.connections.per.ip",
+        Long.toString(Math.max(2_048, MemoryPlan.HEAP_BYTES / 4 / CONNECTION_BYTES)));
     properties.put(
         "listener.security.protocol.map",
         "BROKER:%1$s,%2$s:%1$s"

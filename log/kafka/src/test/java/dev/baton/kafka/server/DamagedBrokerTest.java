@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
+import dev.baton.common.Endpoint;
 import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
 import dev.baton.kafka.client.ClientSettings;
@@ -17,7 +18,9 @@ import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.node.NodeCondition;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -138,6 +141,28 @@ class DamagedBrokerTest {
   }
 
   @Test
+  void aDeletedTrialSegmentDoesNotHideAMissingFileOfTheLogThatItShared() throws IOException {
+    Written segment = writeSegment(12, 1 << 20);
+    // Several trial partitions of that log, so that the order of the table's entries is irrelevant.
+    for (int multiple = 1; multiple <= 8; multiple++) {
+      SegmentId trial =
+          new SegmentId(
+              segment.id().partition() - multiple * (TestSegments.PARTITION_COUNT + 1), 1, 1);
+      awaitResult(store.createSegment(trial));
+      awaitResult(store.deleteSegment(trial));
+    }
+    int leader = findLeader(segment);
+    brokers.stopBroker(leader);
+    Files.delete(segment.getFirstSegment(leader));
+
+    brokers.startBroker(leader).join();
+
+    waitUntilRepaired();
+    assertThat(segment.getFirstSegment(leader)).isNotEmptyFile();
+    segment.assertComplete();
+  }
+
+  @Test
   void aLeaderRepairsARecordThatBecomesCorruptWhileItRuns() throws IOException {
     Written segment = writeSegment(5, 1_000);
     Path file = segment.getFirstSegment(findLeader(segment));
@@ -188,6 +213,16 @@ class DamagedBrokerTest {
     IntStream.range(0, 3)
         .forEach(broker ->
             assertThat(brokers.getDisk(broker).resolve("accept-data-loss")).doesNotExist());
+  }
+
+  @Test
+  void brokerDisconnectsAPeerThatDeclaresALargeRequestBeforeItsLogin() throws IOException {
+    Endpoint broker = Endpoint.parse(brokers.getAddress().split(",", -1)[0]);
+    try (Socket socket = new Socket(broker.host(), broker.port())) {
+      socket.setSoTimeout(20_000);
+      new DataOutputStream(socket.getOutputStream()).writeInt(500_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   /** Each record is a batch of its own. */

@@ -11,8 +11,10 @@ import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.HttpRouter;
 import java.net.URLEncoder;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Adds routes under {@code /admin} that require the admin token, and records their actions. */
 public final class AdminRouter {
@@ -27,6 +29,10 @@ public final class AdminRouter {
     this.http = http;
     this.adminTokenHash = adminTokenHash;
     this.actions = actions;
+    http.addClientIdentifier(head ->
+        isAdminToken(KeyAuthenticator.findBearerToken(head))
+            ? OptionalInt.of(0)
+            : OptionalInt.empty());
     addRoute("GET", "/actions", _ -> actions.listActions());
   }
 
@@ -37,7 +43,7 @@ public final class AdminRouter {
         "/admin" + path,
         request -> {
           String token = KeyAuthenticator.findBearerToken(request);
-          if (token == null || !Secrets.isSameSecret(Secrets.hashSecret(token), adminTokenHash)) {
+          if (!isAdminToken(token)) {
             throw new BatonException(
                 ErrorCode.UNAUTHENTICATED,
                 (token == null ? "missing" : "unknown")
@@ -61,6 +67,10 @@ public final class AdminRouter {
             }
           }
         });
+  }
+
+  private boolean isAdminToken(@Nullable String token) {
+    return token != null && Secrets.isSameSecret(Secrets.hashSecret(token), adminTokenHash);
   }
 
   private static String formatPath(String pattern, HttpRequest request) {

@@ -53,6 +53,12 @@ final class GuardedQuorumPeer extends QuorumPeer {
     this.storage = storage;
   }
 
+  @Override
+  public void initialize() throws SaslException {
+    super.initialize();
+    BoundedAuthServer.wrapAuthServer(this);
+  }
+
   /** Replaces the storage that ZooKeeper's launcher creates, which has opened no file yet. */
   @Override
   public void setTxnFactory(FileTxnSnapLog stockStorage) {

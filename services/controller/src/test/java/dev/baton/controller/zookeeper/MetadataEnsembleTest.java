@@ -21,6 +21,9 @@ import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.protocol.TableChanges;
 import dev.baton.transport.rpc.NettyRpcClient;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,24 @@ class MetadataEnsembleTest {
     commit(PLAIN.delete("a/..", version), BUCKETED.delete("b", version));
     assertThat(store.readEntry(PLAIN, "a/..").join()).isEmpty();
     assertThat(store.readTable(BUCKETED).join()).isEmpty();
+  }
+
+  @Test
+  void electionPortDisconnectsAPeerThatDeclaresALargeToken() throws IOException {
+    MetadataServer.Member member = ensemble.getMember(0);
+    try (Socket socket = new Socket(member.host(), member.electionPort())) {
+      long serverId = 9;
+      int tokenBytes = 60 << 20;
+      ByteBuffer login =
+          ByteBuffer.allocate(tokenBytes)
+              .putLong(serverId)
+              .putLong(QuorumAuth.QUORUM_AUTH_MAGIC_NUMBER)
+              .putInt(0)
+              .putInt(tokenBytes);
+
+      assertThatThrownBy(() -> socket.getOutputStream().write(login.array()))
+          .isInstanceOf(SocketException.class);
+    }
   }
 
   @Test

@@ -53,6 +53,10 @@ final class TestEnsemble implements Service, MetadataServer.MemberTransport {
     waitUntilServing();
   }
 
+  MetadataServer.Member getMember(int index) {
+    return members.get(index);
+  }
+
   List<Endpoint> listEndpoints() {
     return endpoints;
   }

@@ -21,7 +21,15 @@ public final class RequestMemoryPool {
 
   /** Returns a reservation of 0 bytes. */
   public Reservation openReservation(int environmentId) {
-    return new Reservation(environmentId);
+    return openReservation(environmentId, 0);
+  }
+
+  /**
+   * Each size of the reservation also covers what {@code headBytes} exceeds an ordinary head by.
+   */
+  public Reservation openReservation(int environmentId, int headBytes) {
+    return new Reservation(
+        environmentId, Math.max(0, headBytes - BodyBuffer.REQUEST_OVERHEAD_BYTES / 2));
   }
 
   public synchronized long getUsedBytes() {
@@ -53,15 +61,17 @@ public final class RequestMemoryPool {
   /** The memory of one request. */
   public final class Reservation {
     private final int environmentId;
+    private final int extraBytes;
     private long sizeBytes;
 
-    private Reservation(int environmentId) {
+    private Reservation(int environmentId, int extraBytes) {
+      this.extraBytes = extraBytes;
       this.environmentId = environmentId;
     }
 
     /** Sets the size, or throws a retryable {@link BatonException} and keeps the previous one. */
     public void resizeTo(long newSizeBytes) {
-      resizeReservation(this, newSizeBytes);
+      resizeReservation(this, newSizeBytes + extraBytes);
     }
 
     /** Idempotent. */
