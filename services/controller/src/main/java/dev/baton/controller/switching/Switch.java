@@ -179,7 +179,8 @@ public record Switch(
         && switch (goal) {
           case COMPLETE -> plan.isOnTarget(route);
           case ABORT -> true;
-          case ROLL_BACK -> !plan.isOnTarget(route);
+          case ROLL_BACK ->
+              route.currentSegment().logCluster().equals(getDestination(route.partition()));
         };
   }
 

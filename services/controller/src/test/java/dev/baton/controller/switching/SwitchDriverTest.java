@@ -185,6 +185,20 @@ class SwitchDriverTest {
   }
 
   @Test
+  void rollbackReturnsAPartitionThatWasEvacuatedToAThirdCluster() {
+    cluster.addLogCluster("red");
+    latenciesMs.put("red", 5L);
+    String id = startSwitch(null, null, 0);
+    assertThat(advanceAndRead(id, 10_000).state()).isEqualTo(SwitchState.COMPLETED);
+    cluster.evacuatePartition(0, "red");
+
+    applyAction(id, SwitchAction.ROLLBACK);
+
+    assertThat(advanceAndRead(id, 5_000).state()).isEqualTo(SwitchState.ROLLED_BACK);
+    assertThat(cluster.getEntry(Tables.ROUTES, 0).currentSegment().logCluster()).isEqualTo("blue");
+  }
+
+  @Test
   void staysPausedUntilTheOperatorResumes() {
     String id = startSwitch(null, 1, 2_000);
     assertThat(advanceAndRead(id, 5_000).movedCount()).isEqualTo(3);
