@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "log-cluster", description = "Register, list, retire and abandon log clusters.")
 public final class LogClusterCommand {
   private static final String PATH = "/admin/log-clusters";
-  private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(3);
 
   @Command(
       name = "list",

@@ -55,7 +55,7 @@ public final class SystemdUnit {
     Restart=always
     RestartSec=1
     SuccessExitStatus=143
-    TimeoutStopSec=60
+    TimeoutStopSec=%7$d
     LimitNOFILE=262144
     LimitNICE=-10
     CPUWeight=%6$d
@@ -73,7 +73,13 @@ public final class SystemdUnit {
             heapOptions,
             dataRoot,
             selectRoleOptions(node.role()),
-            selectCpuWeight(node.role()));
+            selectCpuWeight(node.role()),
+            selectStopTimeoutSeconds(node.role()));
+  }
+
+  /** An ingest node may first have to copy its retained records to a log cluster. */
+  private static int selectStopTimeoutSeconds(Role role) {
+    return role == Role.INGEST ? 900 : 60;
   }
 
   /** A thread's nice value counts only within its service, so acks need a weight to go first. */

@@ -71,6 +71,12 @@ public enum Feature {
   /** Nodes report their idle CPU to the controller and to their standbys. */
   HEADROOM(3),
 
+  /** An abandoned segment keeps the records that its log cluster still has. */
+  PARTIAL_ABANDONMENT(4),
+  /** A controller may request a segment's copy, which may be on the segment's own log cluster. */
+  IN_PLACE_COPIES(4),
+  /** A BookKeeper server reports the confirmed records that no server has. */
+  LOST_RECORD_REPORTS(4),
   EVACUATION(2);
 
   private final int level;

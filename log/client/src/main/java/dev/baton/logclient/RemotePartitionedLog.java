@@ -6,6 +6,7 @@ import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Medians;
 import dev.baton.common.MemoryPool;
@@ -206,17 +207,25 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
         .toList();
   }
 
+  /** A later writer of the partition loads the records that readers still need. */
   private CompletableFuture<List<SegmentRecord>> readRetainedRecords(
       Segment segment, long fromOffset, long endOffset, int maxBytes) {
-    return features.isEnabled(Feature.EVACUATION)
-        ? transport.callNode(
-            segment.writer(),
-            WriterMethods.READ,
-            new RetainedRead(segment.id(), fromOffset, endOffset, maxBytes),
-            RETAINED_READ_TIMEOUT_MS)
-        : CompletableFuture.failedFuture(
-            new UnavailableException(
-                "writers serve no records at feature level " + features.level()));
+    if (!features.isEnabled(Feature.EVACUATION)) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException(
+              "writers serve no records at feature level " + features.level()));
+    }
+    RetainedRead read = new RetainedRead(segment.id(), fromOffset, endOffset, maxBytes);
+    List<String> writers =
+        routes()
+            .getCachedRoute(segment.id().partition())
+            .map(route -> route.value().listWritersFrom(segment))
+            .orElse(List.of(segment.writer()));
+    return Futures.selectFirstSuccess(
+        writers.stream()
+            .map(writer ->
+                transport.callNode(writer, WriterMethods.READ, read, RETAINED_READ_TIMEOUT_MS))
+            .toList());
   }
 
   private CompletableFuture<Lookup> submitBatch(

@@ -4,10 +4,12 @@ import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.format.IdRun;
+import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.write.Abandonment;
+import dev.baton.log.write.RetainedRecords;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.logclient.protocol.ReadProgress;
 import dev.baton.logclient.protocol.RetainedRead;
@@ -17,13 +19,17 @@ import dev.baton.node.NodeContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers the calls that follow the failure of a log cluster. Confined to the host's loop. */
 record EvacuationEndpoints(
-    SupervisorContext host, List<PartitionAgent> agents, EvacuationPolicy policy) {
+    SupervisorContext host,
+    List<PartitionAgent> agents,
+    EvacuationPolicy policy,
+    CopyScheduler copies) {
   private static final long READ_IDS_TIMEOUT_MS = 5_000;
 
   void serveMethods(NodeContext node) {
@@ -36,6 +42,7 @@ record EvacuationEndpoints(
         name -> CompletableFuture.completedFuture(policy.getDetector(name).observeCluster()));
     transport.serveMethod(node, AbandonMethods.INSPECT, this::handleInspection);
     transport.serveMethod(node, AbandonMethods.ABANDON, this::handleAbandonment);
+    transport.serveMethod(node, AbandonMethods.COPY, this::handleCopy);
     transport.serveMethod(
         node,
         AbandonMethods.REMOVE_IDS,
@@ -103,13 +110,23 @@ record EvacuationEndpoints(
         : CompletableFuture.completedFuture(records);
   }
 
+  private CompletableFuture<Boolean> handleCopy(Segment source) {
+    copies.requestCopy(source);
+    return CompletableFuture.completedFuture(true);
+  }
+
   private CompletableFuture<AbandonMethods.SegmentKnowledge> handleInspection(SegmentId id) {
     PartitionAgent agent = agents.get(id.partition());
-    long confirmedSequence = agent.state().stamp().sequence();
+    RetainedRecords retained = host.writers().retainedRecords();
+    Optional<Segment> ended =
+        host.findCachedRoute(id.partition())
+            .flatMap(route -> route.findSegment(id))
+            .filter(segment -> segment.end() != null);
+    long confirmedSequence = ended.map(Segment::end).orElse(agent.state().checkpoint()).sequence();
     long retainedSequence =
-        host.writers()
-            .retainedRecords()
-            .findStart(id)
+        ended
+            .map(retained::findCopyStart)
+            .orElse(retained.findStart(id))
             .map(Checkpoint::sequence)
             .orElse(confirmedSequence);
     return CompletableFuture.completedFuture(

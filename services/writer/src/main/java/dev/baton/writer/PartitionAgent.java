@@ -61,6 +61,7 @@ final class PartitionAgent {
   private final int partition;
   private final WriterMonitor monitor;
   private final PartitionEvacuator evacuator;
+  private final RecordLoader loader;
   private PartitionState state;
   private Phase phase = new Standby();
 
@@ -77,8 +78,10 @@ final class PartitionAgent {
   private int failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
-  PartitionAgent(SupervisorContext host, FailureEvidence evidence, int partition) {
+  PartitionAgent(
+      SupervisorContext host, FailureEvidence evidence, RecordLoader loader, int partition) {
     this.host = host;
+    this.loader = loader;
     this.partition = partition;
     this.monitor = new WriterMonitor(host, evidence, partition);
     this.evacuator =
@@ -126,6 +129,12 @@ final class PartitionAgent {
 
   boolean isStandby() {
     return phase instanceof Standby && !evacuator.isInProgress();
+  }
+
+  /** Returns whether only this node could continue the partition without its log cluster. */
+  boolean knowsCurrentEnd() {
+    return evacuator.findLogCluster().isPresent()
+        && getOwnership().writer().equals(host.nodeName());
   }
 
   /**
@@ -315,6 +324,9 @@ final class PartitionAgent {
     if (action == Acquisition.RECEIVE) {
       handoff.recordReceipt(previousEnd);
       monitor.recordReceipt();
+    }
+    if (action == Acquisition.RECEIVE || action == Acquisition.TAKE_OVER) {
+      loader.loadPredecessors(segment.segment().id());
     }
   }
 

@@ -68,13 +68,14 @@ public final class PartitionSupervisor {
             headroom,
             name -> evacuations.getDetector(name).probe(),
             this::listWriters);
+    this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
     this.agents =
         IntStream.range(0, host.settings().totalPartitionCount())
-            .mapToObj(partition -> new PartitionAgent(host, evidence, partition))
+            .mapToObj(
+                partition -> new PartitionAgent(host, evidence, retention.loader(), partition))
             .toList();
 
     this.active = new ActiveAgents(host, agents);
-    this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
     this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
     this.heartbeats =
         new BatchedPoll<>(
@@ -101,14 +102,14 @@ public final class PartitionSupervisor {
         .execute(() -> {
           host.transport().setSaturationTest(headroom::isSaturated);
           endpoints.serveMethods(node);
-          new EvacuationEndpoints(host, agents, evacuations).serveMethods(node);
+          new EvacuationEndpoints(host, agents, evacuations, retention.copies()).serveMethods(node);
           runTick();
         });
   }
 
   /**
-   * Completes once the partitions have moved to standbys, or none has moved for a few seconds.
-   * Thread-safe.
+   * Completes once the partitions have moved to standbys, or none has moved for a few seconds, and
+   * the needed records that only this node has are copied. Thread-safe.
    */
   public CompletableFuture<Void> stopNode() {
     host.loop().execute(() -> isStopping = true);
@@ -188,23 +189,26 @@ public final class PartitionSupervisor {
     }
     long unroutedCount =
         agents.stream().filter(agent -> agent.getOwnership().equals(Ownership.UNKNOWN)).count();
+    List<String> problems = new ArrayList<>();
+    if (retention.copies().isDelayingStop()) {
+      problems.add(
+          "it first copies the records that consumers need of a failed log cluster; SIGKILL stops it at once, and may lose them");
+    }
+    if (unroutedCount > 0) {
+      problems.add(unroutedCount + " partitions have no route yet");
+    }
     status =
-        new Status(
-            statuses,
-            unroutedCount == 0
-                ? List.of()
-                : List.of(unroutedCount + " partitions have no route yet"),
-            idCount,
-            host.writers().retainedRecords().retainedBytes());
+        new Status(statuses, problems, idCount, host.writers().retainedRecords().retainedBytes());
   }
 
   private void maybeFinishStop(long nowMs) {
-    long ownedCount = agents.stream().filter(agent -> !agent.isStandby()).count();
+    long ownedCount =
+        agents.stream().filter(agent -> !agent.isStandby() || agent.knowsCurrentEnd()).count();
     if (ownedCount < ownedCountWhileStopping) {
       ownedCountWhileStopping = ownedCount;
       stopDeadlineMs = nowMs + STOP_PROGRESS_TIMEOUT_MS;
     }
-    if (ownedCount > 0 && nowMs < stopDeadlineMs) {
+    if ((ownedCount > 0 && nowMs < stopDeadlineMs) || !retention.copies().prepareStop()) {
       return;
     }
     if (ownedCount > 0) {

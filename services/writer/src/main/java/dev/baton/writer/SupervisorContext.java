@@ -5,6 +5,7 @@ import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.log.route.Guard;
+import dev.baton.log.route.Route;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.log.write.AppendPacer;
 import dev.baton.log.write.RetainedRecords;
@@ -25,6 +26,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** What the parts of one ingest node's writer host share. */
@@ -78,6 +80,10 @@ public record SupervisorContext(
 
   String getZone(String nodeName) {
     return nodes.getValue(nodeName).map(NodeInfo::zone).orElse("");
+  }
+
+  Optional<Route> findCachedRoute(int partition) {
+    return writers.routes().getCachedRoute(partition).map(Versioned::value);
   }
 
   EventLoop loop() {

@@ -8,6 +8,7 @@ import dev.baton.log.segment.HealthCheck.Outcome;
 import dev.baton.metadata.registry.LogCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -90,6 +91,17 @@ final class BookieHealth {
           "Keep all log servers running: they repair damaged records within a minute. If one of them is on the wrong disk, or its latest disk still exists, restart it on that disk. Only if neither helps, run \"baton log-cluster abandon "
               + logCluster.name()
               + "\", which lists what would be lost, and changes nothing without --accept-data-loss.");
+    }
+    Optional<BookieStatus.LostEntry> lost =
+        statuses.values().stream().flatMap(status -> status.listLostEntries().stream()).findFirst();
+    if (lost.isPresent()) {
+      return new HealthCheck(
+          "durability",
+          Outcome.FAILED,
+          "no log server has " + lost.get(),
+          "If a log server is on the wrong disk, or its latest disk still exists, restart it on that disk. Otherwise run \"baton log-cluster abandon "
+              + logCluster.name()
+              + "\", which lists what would be lost, and changes nothing without --accept-data-loss. A partly lost segment is reported until every consumer has read past it.");
     }
     List<String> repairing =
         listBookies(status -> status.staleDisk() || status.incompleteLedgerCount() > 0);

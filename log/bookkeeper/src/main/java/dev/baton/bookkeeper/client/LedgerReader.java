@@ -5,7 +5,8 @@ import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.engine.LogServerSettings;
-import dev.baton.log.LogMismatchException;
+import dev.baton.log.LostRecordsException;
+import dev.baton.log.TrimmedRecordsException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentRecord;
@@ -72,7 +73,7 @@ final class LedgerReader implements SegmentReader {
         .readEntries(listBookies(), range)
         .thenApply(entries -> {
           if (entries.isEmpty()) {
-            throw new LogMismatchException(
+            throw new LostRecordsException(
                 "no log server has offset " + fromOffset + " of segment " + id);
           }
           return entries.stream()
@@ -84,7 +85,7 @@ final class LedgerReader implements SegmentReader {
                 .thenCompose(ledger ->
                     CompletableFuture.failedFuture(
                         fromOffset < ledger.trimOffset()
-                            ? new LogMismatchException(
+                            ? new TrimmedRecordsException(
                                 "offset %d of segment %s was trimmed; the first retained offset is %d"
                                     .formatted(fromOffset, id, ledger.trimOffset()))
                             : failure)));

@@ -19,8 +19,10 @@ import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata.State;
@@ -121,6 +123,20 @@ public final class LedgerStore implements SegmentStore {
   @Override
   public CompletableFuture<Void> forceEnd(SegmentId id, long end) {
     return ledgers.closeLedger(LedgerRecord.toLedgerId(id), end);
+  }
+
+  @Override
+  public CompletableFuture<Map<SegmentId, Long>> findLostOffsets() {
+    return connections
+        .readStatuses()
+        .thenApply(statuses ->
+            statuses.values().stream()
+                .flatMap(status -> status.listLostEntries().stream())
+                .collect(
+                    Collectors.toMap(
+                        BookieStatus.LostEntry::segment,
+                        BookieStatus.LostEntry::offset,
+                        Math::min)));
   }
 
   @Override

@@ -1,5 +1,10 @@
 package dev.baton.bookkeeper.metadata;
 
+import dev.baton.log.segment.SegmentId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a bookie reports about itself. It is served as JSON from a reserved ledger, so that a poll
  * tests, and keeps open, the same connection that appends use.
@@ -7,8 +12,29 @@ package dev.baton.bookkeeper.metadata;
  * @param writable false while the disk is full
  * @param staleDisk the bookie started on an empty or old disk, and has not caught up yet
  * @param incompleteLedgerCount ledgers of which this bookie still lacks confirmed entries
+ * @param lostEntries absent if there is none, and below feature level 4
  */
 public record BookieStatus(
-    String name, long freeBytes, boolean writable, boolean staleDisk, int incompleteLedgerCount) {
+    String name,
+    long freeBytes,
+    boolean writable,
+    boolean staleDisk,
+    int incompleteLedgerCount,
+    @Nullable List<LostEntry> lostEntries) {
   public static final long LEDGER_ID = 1;
+
+  /** Keeps the status small, because every client polls it. */
+  public static final int MAX_LOST_ENTRY_COUNT = 64;
+
+  /** The first entry of a closed ledger that none of its bookies has. */
+  public record LostEntry(SegmentId segment, long offset) {
+    @Override
+    public String toString() {
+      return "offset %d of segment %s".formatted(offset, segment);
+    }
+  }
+
+  public List<LostEntry> listLostEntries() {
+    return Objects.requireNonNullElse(lostEntries, List.of());
+  }
 }

@@ -41,7 +41,10 @@ record BookieConditions(
         Stream.concat(storage.listDamage().stream(), disk.findLoss().stream()).distinct().toList();
     return Stream.of(
             summarizeItems(Kind.DAMAGE, "the journal is damaged: ", damage),
-            summarizeItems(Kind.DAMAGE, "no log server has ", repairer.listLostEntries()),
+            summarizeItems(
+                Kind.DAMAGE,
+                "no log server has ",
+                repairer.listLostEntries().stream().map(Object::toString).toList()),
             findRepair(),
             summarizeItems(
                 Kind.MISSING_COPY,

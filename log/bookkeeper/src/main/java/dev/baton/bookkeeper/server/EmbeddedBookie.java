@@ -6,6 +6,8 @@ import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.bookkeeper.security.HandshakeGuard;
 import dev.baton.bookkeeper.storage.EntryStore;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
@@ -46,6 +48,7 @@ final class EmbeddedBookie implements Service {
   }
 
   private final String name;
+  private final FeatureGate features;
   private final DiskSpace diskSpace;
   private final DiskIntegrity disk;
   private final LedgerGuard guard;
@@ -77,6 +80,7 @@ final class EmbeddedBookie implements Service {
     this.disk = disk;
     this.diskSpace = diskSpace;
     ClusterAccess cluster = node.cluster();
+    features = cluster.watchFeatures();
     LedgerTable table = new LedgerTable(cluster.metadata(), settings.logCluster());
     TableCache<LedgerRecord> ledgers =
         cluster.awaitTable(LedgerRecord.getTable(settings.logCluster()));
@@ -86,10 +90,7 @@ final class EmbeddedBookie implements Service {
     try {
       storage =
           new EntryStore(
-              disk.getDirectory().resolve("journal"),
-              bufferBytes,
-              cluster.watchFeatures(),
-              disk::recordLoss);
+              disk.getDirectory().resolve("journal"), bufferBytes, features, disk::recordLoss);
     } catch (IOException e) {
       throw new UnavailableException(
           "cannot load the journal in " + disk.getDirectory() + ": " + e, e);
@@ -148,12 +149,17 @@ final class EmbeddedBookie implements Service {
   }
 
   BookieStatus getStatus() {
+    List<BookieStatus.LostEntry> lostEntries =
+        repairer.listLostEntries().stream().limit(BookieStatus.MAX_LOST_ENTRY_COUNT).toList();
     return new BookieStatus(
         name,
         diskSpace.getFreeBytes(),
         diskSpace.isWritable(),
         disk.isStale(),
-        repairer.getIncompleteLedgerCount());
+        repairer.getIncompleteLedgerCount(),
+        lostEntries.isEmpty() || !features.isEnabled(Feature.LOST_RECORD_REPORTS)
+            ? null
+            : lostEntries);
   }
 
   /**

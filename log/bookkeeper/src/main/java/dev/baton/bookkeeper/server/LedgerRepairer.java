@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.StoredEntry;
+import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Futures;
@@ -50,7 +51,7 @@ final class LedgerRepairer {
 
   private volatile int incompleteLedgerCount;
   private volatile boolean isComplete;
-  private volatile List<String> lostEntries = List.of();
+  private volatile List<BookieStatus.LostEntry> lostEntries = List.of();
 
   LedgerRepairer(
       String self,
@@ -110,8 +111,7 @@ final class LedgerRepairer {
     return isComplete;
   }
 
-  /** Names the first entry of each closed ledger that none of its bookies has. */
-  List<String> listLostEntries() {
+  List<BookieStatus.LostEntry> listLostEntries() {
     return lostEntries;
   }
 
@@ -121,20 +121,21 @@ final class LedgerRepairer {
   }
 
   /** Names the entries that are still lost, and makes the pass verify the other ledgers again. */
-  private List<String> recheckAbsentEntries(List<LedgerRecord> assigned, PeerEntrySource source) {
-    List<String> descriptions = new ArrayList<>();
+  private List<BookieStatus.LostEntry> recheckAbsentEntries(
+      List<LedgerRecord> assigned, PeerEntrySource source) {
+    List<BookieStatus.LostEntry> entries = new ArrayList<>();
     for (LedgerRecord ledger : assigned.stream().filter(this::lacksConfirmedEntry).toList()) {
       long offset = requireNonNull(absentOffsets.get(ledger.ledgerId()));
       if (offset >= ledger.trimOffset()
           && !storage.containsEntry(ledger.ledgerId(), offset)
           && source.readBatch(ledger, offset, offset + 1).isEmpty()) {
-        descriptions.add("offset %d of segment %s".formatted(offset, ledger.segment()));
+        entries.add(new BookieStatus.LostEntry(ledger.segment(), offset));
       } else {
         absentOffsets.remove(ledger.ledgerId());
         verifiedEnds.put(ledger.ledgerId(), offset);
       }
     }
-    return descriptions;
+    return entries;
   }
 
   private long getTargetEnd(LedgerRecord ledger) {

@@ -8,8 +8,10 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.common.Conditions;
 import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,33 @@ class LostEntriesTest extends BookieFaultFixture {
     bookies.waitUntilReady(1);
     assertThat(awaitResult(otherStore.checkHealth()))
         .noneMatch(check -> check.outcome() == HealthCheck.Outcome.FAILED);
+  }
+
+  @Test
+  void closedSegmentThatNoBookieHasFailsTheHealthCheckUntilItIsDiscarded() throws IOException {
+    appendRecords(5);
+    awaitResult(appender.closeSegment());
+    for (int index = 0; index < 3; index++) {
+      bookies.stopBookie(index);
+      bookies.wipeDisk(index);
+    }
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    Conditions.waitUntil(
+        "a check names the lost record",
+        TestBookies.TIMEOUT,
+        () ->
+            awaitResult(otherStore.checkHealth()).stream()
+                .anyMatch(check ->
+                    check.threatensRecords()
+                        && check.detail().contains("no log server has offset 0")));
+    assertThat(awaitResult(otherStore.findLostOffsets())).isEqualTo(Map.of(id, 0L));
+    assertThatThrownBy(() -> awaitResult(otherStore.openReader(id).readRecords(0, 5, 1)))
+        .isInstanceOf(LostRecordsException.class);
+
+    awaitResult(otherStore.discardSegment(id));
+    IntStream.range(0, 3).forEach(bookies::waitUntilReady);
+    assertThat(awaitResult(otherStore.checkHealth())).noneMatch(HealthCheck::threatensRecords);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.baton.logclient.protocol;
 
 import dev.baton.log.format.IdRun;
+import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.IdRemoval;
@@ -10,7 +11,7 @@ import java.util.List;
 
 /** The calls by which a controller continues the partitions of a lost log cluster. */
 public final class AbandonMethods {
-  /** Asks an ingest node what it knows of a route's current segment. */
+  /** Asks an ingest node what it knows of a segment. */
   public static final RpcMethod<SegmentId, SegmentKnowledge> INSPECT =
       RpcMethod.ofJson("writer.inspect", SegmentId.class, SegmentKnowledge.class);
 
@@ -20,6 +21,13 @@ public final class AbandonMethods {
    */
   public static final RpcMethod<Abandonment, Integer> ABANDON =
       RpcMethod.ofJson("writer.abandon", Abandonment.class, Integer.class);
+
+  /**
+   * Makes an ingest node start to copy what it retains of a segment, unless the route lists another
+   * copy by then. Needs {@code Feature.IN_PLACE_COPIES}.
+   */
+  public static final RpcMethod<Segment, Boolean> COPY =
+      RpcMethod.ofJson("writer.copy", Segment.class, Boolean.class);
 
   /** Replies with the new epoch. Needs {@code Feature.BATCH_ID_REMOVAL}. */
   public static final RpcMethod<IdRemoval, Integer> REMOVE_IDS =

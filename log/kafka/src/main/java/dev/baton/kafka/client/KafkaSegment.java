@@ -11,6 +11,7 @@ import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.metadata.PartitionSegments.Extent;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.TrimmedRecordsException;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
@@ -177,7 +178,8 @@ final class KafkaSegment implements SegmentReader {
   private void requireRetained(Extent extent, long fromOffset, long logStart) {
     long offset = Math.max(fromOffset, extent.openOffset());
     if (offset < extent.firstOffset()) {
-      throw new LogMismatchException("offset " + fromOffset + " of segment " + id + " was trimmed");
+      throw new TrimmedRecordsException(
+          "offset " + fromOffset + " of segment " + id + " was trimmed");
     }
     if (offset < logStart) {
       throw new LogMismatchException(

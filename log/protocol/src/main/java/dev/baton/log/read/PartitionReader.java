@@ -13,9 +13,8 @@ import dev.baton.log.ReadResult;
 import dev.baton.log.Tail;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Segment;
-import dev.baton.log.route.SegmentCopy;
-import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
@@ -187,14 +186,8 @@ public final class PartitionReader implements PartitionCursor {
 
   /** Skips what no copy has of an abandoned segment, once all earlier batches are delivered. */
   private void skipLostRecords(Segment segment) {
-    if (segment.state() instanceof SegmentState.Abandoned abandoned
-        && prefix.checkpoint().equals(deliveredCheckpoint)) {
-      SegmentCopy copy = segment.copy();
-      if (copy == null) {
-        prefix.skipTo(abandoned.end());
-      } else if (!copy.containsOffset(prefix.nextOffset())) {
-        prefix.skipTo(copy.start());
-      }
+    if (prefix.checkpoint().equals(deliveredCheckpoint)) {
+      segment.findGapEnd(prefix.nextOffset()).ifPresent(prefix::skipTo);
     }
   }
 
@@ -233,8 +226,10 @@ public final class PartitionReader implements PartitionCursor {
   }
 
   private void readRecords(Segment segment, long endOffset, boolean isCatchingUp) {
+    long readableEndOffset =
+        segment.findNextGap(prefix.nextOffset()).map(LostRange::firstOffset).orElse(endOffset);
     awaitCall(
-        fetcher.fetchRecords(segment, prefix.nextOffset(), endOffset, isCatchingUp),
+        fetcher.fetchRecords(segment, prefix.nextOffset(), readableEndOffset, isCatchingUp),
         records -> {
           for (SegmentRecord record : records) {
             if (!applyRecord(segment.id(), record)) {

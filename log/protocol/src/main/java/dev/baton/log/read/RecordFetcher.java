@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.UnavailableException;
 import dev.baton.log.LogMismatchException;
-import dev.baton.log.format.LogRecord;
-import dev.baton.log.format.RecordCodec;
+import dev.baton.log.LostRecordsException;
+import dev.baton.log.TrimmedRecordsException;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentCopy;
 import dev.baton.log.route.SegmentState;
@@ -87,6 +87,9 @@ final class RecordFetcher {
     private final Set<Source> inFlight = EnumSet.noneOf(Source.class);
     private final Map<Source, String> failures = new TreeMap<>();
 
+    /** Final if the records were trimmed, or once no other source has them. */
+    private @Nullable Throwable mismatch;
+
     Fetch(Segment segment, long fromOffset, long endOffset, boolean isCatchingUp) {
       this.segment = segment;
       this.fromOffset = fromOffset;
@@ -95,7 +98,7 @@ final class RecordFetcher {
     }
 
     void tryNextSource() {
-      if (untried.isEmpty()) {
+      if (untried.isEmpty() && mismatch == null) {
         enqueueSources();
       }
       Source source = untried.poll();
@@ -133,7 +136,8 @@ final class RecordFetcher {
         case LOG_CLUSTER -> pipeline.readRecords(segment, fromOffset, endOffset, isCatchingUp);
         case COPY -> {
           SegmentCopy copy = requireNonNull(segment.copy());
-          yield scheduleRead(copy.logCluster(), () -> readCopy(copy));
+          yield scheduleRead(
+              copy.logCluster(), () -> copy.readRecords(context.stores(), fromOffset));
         }
         case WRITER ->
             scheduleRead(
@@ -150,19 +154,6 @@ final class RecordFetcher {
       return context
           .scheduler()
           .scheduleRead(sourceName, isCatchingUp, () -> result.isDone() ? result : read.get());
-    }
-
-    private CompletableFuture<List<SegmentRecord>> readCopy(SegmentCopy copy) {
-      long offset = copy.getChunk(fromOffset).copyOffset();
-      return context
-          .stores()
-          .useReader(
-              copy.logCluster(),
-              copy.id(),
-              reader -> reader.readRecords(offset, offset + 1, maxBytes))
-          .thenApply(chunks ->
-              ((LogRecord.Copy) RecordCodec.decodeRecord(copy.id(), chunks.getFirst()))
-                  .records().stream().filter(record -> record.offset() >= fromOffset).toList());
     }
 
     private void acceptRecords(Source source, List<SegmentRecord> records) {
@@ -185,14 +176,20 @@ final class RecordFetcher {
       if (result.isDone()) {
         return;
       }
-      // A failed cluster may return on empty disks, which says nothing about the reader's
-      // checkpoint.
-      boolean isFinal = failure instanceof LogMismatchException && !hasClusterFailed();
-      if (isFinal || (untried.isEmpty() && inFlight.isEmpty())) {
+      // A failed cluster may return on empty disks, which says nothing about the checkpoint.
+      if (failure instanceof LogMismatchException
+          && !(failure instanceof LostRecordsException)
+          && !hasClusterFailed()) {
+        mismatch = failure;
+      }
+      if (mismatch instanceof TrimmedRecordsException
+          || (untried.isEmpty() && inFlight.isEmpty())) {
         latest = null;
+        // An abandonment discards a segment after it has changed the route.
         result.completeExceptionally(
-            isFinal
-                ? failure
+            mismatch != null
+                    && chain.findSegment(segment.id().epoch()).orElse(segment).equals(segment)
+                ? mismatch
                 : new UnavailableException(
                     "no source has offset %d of segment %s on log cluster %s: %s"
                         .formatted(fromOffset, segment.id(), segment.logCluster(), failures)));

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads the confirmed records that a segment's writer still has in memory. Confined to the readers'
- * loop.
+ * Reads the confirmed records that a segment's writer, or a later one, has in memory. Confined to
+ * the readers' loop.
  */
 @FunctionalInterface
 public interface RetainedRecordSource {

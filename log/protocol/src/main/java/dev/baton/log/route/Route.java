@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ public record Route(
 
   public Optional<Segment> findSegment(SegmentId id) {
     return segments.stream().filter(segment -> segment.id().equals(id)).findFirst();
+  }
+
+  public boolean hasCopy(SegmentId id) {
+    return segments.stream()
+        .map(Segment::copy)
+        .anyMatch(copy -> copy != null && copy.id().equals(id));
   }
 
   /** Returns the latest move between log clusters if a failure caused it. */
@@ -52,6 +59,16 @@ public record Route(
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the nodes that may retain records of {@code first}: its writer and all later ones. */
+  public List<String> listWritersFrom(Segment first) {
+    return Stream.concat(
+            Stream.of(first),
+            segments.stream().filter(segment -> segment.id().epoch() > first.id().epoch()))
+        .map(Segment::writer)
+        .distinct()
+        .toList();
   }
 
   public Route withSegments(List<Segment> newSegments) {

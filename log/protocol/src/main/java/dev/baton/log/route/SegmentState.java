@@ -1,6 +1,7 @@
 package dev.baton.log.route;
 
 import dev.baton.log.Checkpoint;
+import java.util.List;
 
 /** Where a segment is in its life cycle. */
 public sealed interface SegmentState {
@@ -23,11 +24,20 @@ public sealed interface SegmentState {
    */
   record Evacuated(Checkpoint end, String reason) implements Ended {}
 
-  /** An operator accepted the loss of its records. Readers reach {@code end} through a gap. */
-  record Abandoned(Checkpoint end) implements Ended {
+  /**
+   * An operator accepted the loss of its records. Readers reach {@code end} through gaps.
+   *
+   * @param lostRanges in offset order; empty if the whole segment is lost, as always below feature
+   *     level 4
+   */
+  record Abandoned(Checkpoint end, List<LostRange> lostRanges) implements Ended {
     public static final String REASON = "an operator abandoned it";
 
     /** The end offset of a segment that was lost with its writer. */
     public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
+
+    public Abandoned(Checkpoint end) {
+      this(end, List.of());
+    }
   }
 }

@@ -46,6 +46,11 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Map<SegmentId, Long>> findLostOffsets() {
+    return guardCall(store::findLostOffsets);
+  }
+
+  @Override
   public SegmentReader openReader(SegmentId id) {
     return new Reader(store.openReader(id));
   }

@@ -40,6 +40,14 @@ public interface SegmentStore extends Service {
             "this log engine cannot end segment " + id + " by force"));
   }
 
+  /**
+   * Completes, by ended segment, with the first offset that the servers know to have lost. It may
+   * omit segments.
+   */
+  default CompletableFuture<Map<SegmentId, Long>> findLostOffsets() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
   /** Returns a reader at once, and connects it in the background. */
   SegmentReader openReader(SegmentId id);
 

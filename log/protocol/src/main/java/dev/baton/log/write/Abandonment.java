@@ -1,10 +1,12 @@
 package dev.baton.log.write;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.format.IdRun;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     where it is everything from {@code survivingSequence} on
  * @param readers the query nodes that may have batch IDs which the standby lacks. Absent below
  *     feature level 3
+ * @param intactEnd the end of the records that the log cluster still has, and that readers get
+ *     before the gap. Absent if there are none, and below feature level 4
  */
 public record Abandonment(
     SegmentId segment,
@@ -34,13 +38,64 @@ public record Abandonment(
     String destination,
     @Nullable Integer surveyedNextEpoch,
     @Nullable List<SequenceRange> lostRanges,
-    @Nullable List<String> readers) {
+    @Nullable List<String> readers,
+    @Nullable Checkpoint intactEnd) {
+  /** Creates the command for a segment of which no record is left. */
+  public Abandonment(
+      SegmentId segment,
+      long survivingSequence,
+      long resumeSequence,
+      String destination,
+      @Nullable Integer surveyedNextEpoch,
+      @Nullable List<SequenceRange> lostRanges,
+      @Nullable List<String> readers) {
+    this(
+        segment,
+        survivingSequence,
+        resumeSequence,
+        destination,
+        surveyedNextEpoch,
+        lostRanges,
+        readers,
+        null);
+  }
+
   /**
    * Makes one attempt, on the context's loop. {@code standbyState} and {@code readRuns} provide
    * batch IDs, and are not changed.
    */
   public CompletableFuture<ResumedSegment> replaceSegment(
       WriterContext context, PartitionState standbyState, List<IdRun> readRuns) {
+    return recoverIntactState(context, standbyState)
+        .thenComposeAsync(state -> resumeAfterGap(context, state, readRuns), context.loop());
+  }
+
+  /** Completes with a state that has the IDs of all batches below {@code intactEnd}. */
+  private CompletableFuture<PartitionState> recoverIntactState(
+      WriterContext context, PartitionState standbyState) {
+    if (intactEnd == null || standbyState.end().compareTo(intactEnd.position()) >= 0) {
+      return CompletableFuture.completedFuture(standbyState);
+    }
+    Position end = intactEnd.position();
+    // Some of these records may be unconfirmed, so they count only if the abandonment succeeds.
+    PartitionState state = new PartitionState(context.limits().deduplicationWindowMs());
+    LogReplay replay = new LogReplay(context, state);
+    return RouteUpdate.readRoute(context, segment.partition())
+        .thenApply(Versioned::value)
+        .thenCompose(route -> {
+          if (!route.currentSegment().id().equals(segment)) {
+            throw new ConflictException("segment " + segment + " has ended by now");
+          }
+          return replay
+              .readLastRecord(route.currentSegment(), end.offset())
+              .thenComposeAsync(last -> replay.recoverState(route, end, last), context.loop());
+        })
+        .thenRunAsync(replay::applyRecoveredState, context.loop())
+        .thenApply(_ -> state);
+  }
+
+  private CompletableFuture<ResumedSegment> resumeAfterGap(
+      WriterContext context, PartitionState state, List<IdRun> readRuns) {
     List<SequenceRange> ranges =
         Objects.requireNonNullElse(
             lostRanges, List.of(new SequenceRange(survivingSequence, Long.MAX_VALUE)));
@@ -55,8 +110,7 @@ public record Abandonment(
                     "segment %s was not abandoned, because its writer may have returned; repeat the command if partition %d still waits"
                         .formatted(segment, segment.partition()));
               }
-              resumed.complete(
-                  standbyState.copyWithoutIds(ranges, readRuns, createEnd(segment), epoch));
+              resumed.complete(state.copyWithoutIds(ranges, readRuns, createEnd(segment), epoch));
               return new SegmentReplacement(
                   SnapshotSchedule.createWholeSnapshot(context, resumed.resultNow()),
                   this::addSuccessor);
@@ -75,8 +129,13 @@ public record Abandonment(
   }
 
   private Route abandonCurrent(Route route, Segment next) {
-    return route.withSuccessor(
-        new SegmentState.Abandoned(createEnd(route.currentSegment().id())), next);
+    SegmentId id = route.currentSegment().id();
+    Checkpoint end = createEnd(id);
+    List<LostRange> ranges =
+        intactEnd != null && id.equals(segment)
+            ? List.of(new LostRange(intactEnd.position().offset(), intactEnd.sequence(), end))
+            : List.of();
+    return route.withSuccessor(new SegmentState.Abandoned(end, ranges), next);
   }
 
   private Checkpoint createEnd(SegmentId id) {

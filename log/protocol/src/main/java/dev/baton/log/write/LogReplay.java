@@ -11,9 +11,10 @@ import dev.baton.log.format.RecordCodec;
 import dev.baton.log.format.RecordState;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
-import dev.baton.log.segment.SegmentReader;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.state.EnvironmentTable;
 import dev.baton.log.state.PartitionState;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,25 +127,51 @@ final class LogReplay {
     for (Segment segment : segments) {
       long fromOffset = segment.id().epoch() == start.epoch() ? start.offset() : 0;
       long endOffset = segment.end() == null ? end.offset() : segment.end().position().offset();
-      if (segment.id().epoch() >= start.epoch()
-          && fromOffset < endOffset
-          && !segment.isAbandoned()) {
-        replayed =
-            replayed.thenCompose(_ ->
-                context.useReader(
-                    segment, reader -> replayRecords(segment.id(), reader, fromOffset, endOffset)));
+      if (segment.id().epoch() >= start.epoch() && fromOffset < endOffset) {
+        replayed = replayed.thenCompose(_ -> replaySegment(segment, fromOffset, endOffset));
       }
     }
     return replayed;
   }
 
+  private CompletableFuture<Void> replaySegment(Segment segment, long fromOffset, long endOffset) {
+    SegmentCopy copy = segment.copy();
+    // A copy lacks the snapshot with which its original may begin.
+    if (copy != null && fromOffset > 0 && copy.containsOffset(fromOffset)) {
+      return replayRecords(
+              segment.id(),
+              offset -> copy.readRecords(context.stores(), offset),
+              fromOffset,
+              endOffset)
+          .exceptionallyCompose(_ -> replayOriginal(segment, fromOffset, endOffset));
+    }
+    return replayOriginal(segment, fromOffset, endOffset);
+  }
+
+  private CompletableFuture<Void> replayOriginal(Segment segment, long fromOffset, long endOffset) {
+    int maxBytes = context.limits().maxGroupBytes();
+    return segment.isAbandoned()
+        ? CompletableFuture.allOf()
+        : context.useReader(
+            segment,
+            reader ->
+                replayRecords(
+                    segment.id(),
+                    offset -> reader.readRecords(offset, endOffset, maxBytes),
+                    fromOffset,
+                    endOffset));
+  }
+
   private CompletableFuture<Void> replayRecords(
-      SegmentId id, SegmentReader reader, long fromOffset, long endOffset) {
+      SegmentId id,
+      LongFunction<CompletableFuture<List<SegmentRecord>>> reader,
+      long fromOffset,
+      long endOffset) {
     if (fromOffset >= endOffset) {
       return CompletableFuture.completedFuture(null);
     }
     return reader
-        .readRecords(fromOffset, endOffset, context.limits().maxGroupBytes())
+        .apply(fromOffset)
         .thenComposeAsync(
             records -> {
               records.forEach(record -> collectRuns(RecordCodec.decodeRecord(id, record)));

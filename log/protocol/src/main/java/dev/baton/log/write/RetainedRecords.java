@@ -2,6 +2,9 @@ package dev.baton.log.write;
 
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import java.util.Comparator;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +44,8 @@ public final class RetainedRecords {
   private final Map<SegmentId, RetainedSegment> segments = new LinkedHashMap<>();
   private final Set<SegmentId> pinnedIds = new HashSet<>();
 
-  /** The partitions whose replicas report their reads. All records of the others count as read. */
-  private final Set<Integer> replicatedPartitions = new HashSet<>();
+  /** By partition whose replicas report their reads. All records of the others count as read. */
+  private final Map<Integer, Position> readPositions = new HashMap<>();
 
   private long retainedBytes;
   private long unreadBytes;
@@ -90,7 +94,8 @@ public final class RetainedRecords {
 
   /** Notes that a replica of each partition has read up to its position. */
   public void markRead(Map<Integer, Position> positions) {
-    replicatedPartitions.addAll(positions.keySet());
+    positions.forEach((partition, position) ->
+        readPositions.merge(partition, position, BinaryOperator.maxBy(Position::compareTo)));
     for (SegmentId id : segments.keySet()) {
       Position position = positions.get(id.partition());
       if (position != null) {
@@ -106,7 +111,7 @@ public final class RetainedRecords {
    * second, so that a partition without replicas stops no other.
    */
   public boolean isFullFor(int partition) {
-    if (unreadBytes < maxBytes / 2 || !replicatedPartitions.contains(partition)) {
+    if (unreadBytes < maxBytes / 2 || !readPositions.containsKey(partition)) {
       return false;
     }
     Map<Integer, Long> bytesByPartition = new HashMap<>();
@@ -121,17 +126,56 @@ public final class RetainedRecords {
     return Optional.ofNullable(segments.get(id)).flatMap(RetainedSegment::findStart);
   }
 
+  /** Returns the offset below which the retained records of {@code id} end. */
+  public Optional<Long> findEndOffset(SegmentId id) {
+    return Optional.ofNullable(segments.get(id)).map(RetainedSegment::endOffset);
+  }
+
+  /**
+   * Returns the start of the retained records, if there are any and they reach the recorded end.
+   */
+  public Optional<Checkpoint> findCopyStart(Segment segment) {
+    Checkpoint end = segment.end();
+    return end == null || findEndOffset(segment.id()).orElse(0L) < end.position().offset()
+        ? Optional.empty()
+        : findStart(segment.id()).filter(start -> start.position().compareTo(end.position()) < 0);
+  }
+
   public void unpinSegment(SegmentId id) {
     pinnedIds.remove(id);
   }
 
   /** Raises the priority of the records of {@code id}, because they may be the only copy. */
-  void pinSegment(SegmentId id) {
+  public void pinSegment(SegmentId id) {
     pinnedIds.add(id);
   }
 
-  void addSegment(SegmentId id, Checkpoint start) {
+  public void addSegment(SegmentId id, Checkpoint start) {
     segments.put(id, new RetainedSegment(pages, start));
+  }
+
+  /** Adds records that were read at {@link #findEndOffset}, unless {@code id} has been released. */
+  public void addLoadedRecords(SegmentId id, List<SegmentRecord> records) {
+    RetainedSegment segment = segments.get(id);
+    if (segment == null) {
+      return;
+    }
+    for (SegmentRecord record : records) {
+      Position end = new Position(id.epoch(), record.offset() + 1);
+      Checkpoint previous = segment.latestPrefix();
+      addRecord(
+          id,
+          record,
+          switch (RecordCodec.decodeRecord(id, record)) {
+            case LogRecord.Fragment fragment when !fragment.isLast() -> null;
+            case LogRecord.Stamped stamped -> stamped.stamp().toCheckpoint(end);
+            default -> new Checkpoint(end, previous.sequence(), previous.checksum());
+          });
+    }
+    Position readPosition = readPositions.get(id.partition());
+    if (readPosition != null) {
+      changeSegment(id, _ -> segment.markRead(toEndOffset(id, readPosition)));
+    }
   }
 
   /**
@@ -139,7 +183,7 @@ public final class RetainedRecords {
    */
   void addRecord(SegmentId id, SegmentRecord record, @Nullable Checkpoint end) {
     changeSegment(id, segment -> segment.addRecord(record, end, recordCount++));
-    if (!replicatedPartitions.contains(id.partition())) {
+    if (!readPositions.containsKey(id.partition())) {
       changeSegment(id, segment -> segment.markRead(Long.MAX_VALUE));
     }
     evictRecords();

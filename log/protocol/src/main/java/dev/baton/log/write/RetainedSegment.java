@@ -67,7 +67,15 @@ final class RetainedSegment {
   /** Only users' consumers need the records below this offset. */
   private long committedOffset;
 
+  /** The end of the last record that was added. */
+  private long endOffset;
+
+  /** The prefix after the last whole batch that was added. */
+  private Checkpoint latestPrefix;
+
   RetainedSegment(PagePool pool, Checkpoint start) {
+    this.endOffset = start.position().offset();
+    this.latestPrefix = start;
     this.entries = new PagedByteQueue(pool);
     this.start = start;
   }
@@ -103,7 +111,21 @@ final class RetainedSegment {
     return Optional.ofNullable(start);
   }
 
+  long endOffset() {
+    return endOffset;
+  }
+
+  Checkpoint latestPrefix() {
+    return latestPrefix;
+  }
+
+  /** Ignores a repeated record: a deposed writer may confirm one that was loaded from the log. */
   void addRecord(SegmentRecord record, @Nullable Checkpoint end, long number) {
+    if (record.offset() < endOffset) {
+      return;
+    }
+    endOffset = record.offset() + 1;
+    latestPrefix = end == null ? latestPrefix : end;
     if (start == null) {
       start = end;
       return;

@@ -14,11 +14,15 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the retained records of one ended segment to another log cluster, for a consumer that is
- * behind. It has one append in flight, and pauses after each. Confined to the context's loop.
+ * Copies the retained records of one ended segment to a new segment, for a consumer that is behind.
+ * It has one append in flight, and pauses after each unless the copy is urgent. Confined to the
+ * context's loop.
  */
 public final class SegmentCopier {
   /** A pause lasts this many times as long as the append before it, so a busy cluster gets less. */
@@ -27,10 +31,15 @@ public final class SegmentCopier {
   private final WriterContext context;
   private final SegmentId sourceId;
   private final long endOffset;
+  private final @Nullable SegmentCopy replacedCopy;
   private final OpenSegment target;
+  private final BooleanSupplier isUrgent;
   private final List<SegmentCopy.Chunk> chunks = new ArrayList<>();
 
-  private SegmentCopier(WriterContext context, Segment source, OpenSegment target) {
+  private SegmentCopier(
+      WriterContext context, Segment source, OpenSegment target, BooleanSupplier isUrgent) {
+    this.replacedCopy = source.copy();
+    this.isUrgent = isUrgent;
     this.context = context;
     this.sourceId = source.id();
     this.endOffset = requireNonNull(source.end()).position().offset();
@@ -39,14 +48,19 @@ public final class SegmentCopier {
 
   /**
    * Completes once the route lists a copy of {@code source} from {@code start} on, or no longer
-   * lists {@code source}.
+   * lists {@code source} with its present copy.
    */
   public static CompletableFuture<?> copySegment(
-      WriterContext context, Segment source, Checkpoint start, String destination) {
+      WriterContext context,
+      Segment source,
+      Checkpoint start,
+      String destination,
+      BooleanSupplier isUrgent) {
     return OpenSegment.createSegment(
             context, source.id().partition(), source.id().epoch(), destination)
         .thenComposeAsync(
-            target -> new SegmentCopier(context, source, target).copyFrom(start), context.loop());
+            target -> new SegmentCopier(context, source, target, isUrgent).copyFrom(start),
+            context.loop());
   }
 
   private CompletableFuture<Versioned<Route>> copyFrom(Checkpoint start) {
@@ -92,7 +106,9 @@ public final class SegmentCopier {
               context
                   .loop()
                   .schedule(
-                      PAUSE_FACTOR * (context.loop().monotonicMs() - startMs),
+                      isUrgent.getAsBoolean()
+                          ? 0
+                          : PAUSE_FACTOR * (context.loop().monotonicMs() - startMs),
                       () -> pause.complete(null));
               return pause.thenCompose(_ -> appendChunks(nextOffset));
             },
@@ -107,7 +123,8 @@ public final class SegmentCopier {
         route ->
             route
                 .findSegment(sourceId)
-                .filter(source -> source.acceptsCopyOn(copy.logCluster()))
+                .filter(
+                    source -> source.acceptsCopy() && Objects.equals(source.copy(), replacedCopy))
                 .map(source -> route.withSegment(source.withCopy(copy)))
                 .orElse(route));
   }

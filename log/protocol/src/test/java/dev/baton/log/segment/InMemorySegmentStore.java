@@ -3,6 +3,7 @@ package dev.baton.log.segment;
 import dev.baton.common.ConflictException;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.TrimmedRecordsException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,15 @@ public final class InMemorySegmentStore implements SegmentStore {
   private volatile List<HealthCheck> health =
       List.of(new HealthCheck("zones", HealthCheck.Outcome.PASSED, "in memory", ""));
 
+  private volatile Map<SegmentId, Long> lostOffsets = Map.of();
+  private volatile ReadFilter readFilter =
+      (_, records) -> CompletableFuture.completedFuture(records);
+
+  /** Replaces the result of a read that has found records. */
+  public interface ReadFilter {
+    CompletableFuture<List<SegmentRecord>> filterRecords(SegmentId id, List<SegmentRecord> records);
+  }
+
   /** Creates a store with consecutive offsets. */
   public InMemorySegmentStore() {
     this(() -> 0);
@@ -39,6 +49,19 @@ public final class InMemorySegmentStore implements SegmentStore {
 
   public void setHealth(List<HealthCheck> checks) {
     health = checks;
+  }
+
+  public void setReadFilter(ReadFilter filter) {
+    readFilter = filter;
+  }
+
+  public void setLostOffsets(Map<SegmentId, Long> offsets) {
+    lostOffsets = offsets;
+  }
+
+  @Override
+  public CompletableFuture<Map<SegmentId, Long>> findLostOffsets() {
+    return CompletableFuture.completedFuture(lostOffsets);
   }
 
   @Override
@@ -163,24 +186,34 @@ public final class InMemorySegmentStore implements SegmentStore {
     @Override
     public CompletableFuture<List<SegmentRecord>> readRecords(
         long fromOffset, long endOffset, int maxBytes) {
-      return runLocked(() -> {
-        StoredSegment segment = getSegment(id);
-        if (fromOffset < segment.trimOffset || fromOffset >= endOffset || endOffset > segment.end) {
-          throw new LogMismatchException(
-              "segment %s does not hold offsets %d to %d".formatted(id, fromOffset, endOffset));
-        }
-        List<SegmentRecord> records = new ArrayList<>();
-        long byteCount = 0;
-        for (Map.Entry<Long, byte[]> entry :
-            segment.records.subMap(fromOffset, endOffset).entrySet()) {
-          byteCount += entry.getValue().length;
-          if (byteCount > maxBytes && !records.isEmpty()) {
-            break;
-          }
-          records.add(new SegmentRecord(entry.getKey(), entry.getValue()));
-        }
-        return records;
-      });
+      return runLocked(
+              () -> {
+                StoredSegment segment = getSegment(id);
+                if (fromOffset < segment.trimOffset) {
+                  throw new TrimmedRecordsException(
+                      "offset " + fromOffset + " of segment " + id + " was trimmed");
+                }
+                if (fromOffset >= endOffset || endOffset > segment.end) {
+                  throw new LogMismatchException(
+                      "segment %s does not hold offsets %d to %d"
+                          .formatted(id, fromOffset, endOffset));
+                }
+                List<SegmentRecord> records = new ArrayList<>();
+                long byteCount = 0;
+                for (Map.Entry<Long, byte[]> entry :
+                    segment.records.subMap(fromOffset, endOffset).entrySet()) {
+                  byteCount += entry.getValue().length;
+                  if (byteCount > maxBytes && !records.isEmpty()) {
+                    break;
+                  }
+                  records.add(new SegmentRecord(entry.getKey(), entry.getValue()));
+                }
+                return records;
+              })
+          .thenCompose(records ->
+              records.isEmpty()
+                  ? CompletableFuture.completedFuture(records)
+                  : readFilter.filterRecords(id, records));
     }
 
     @Override

@@ -31,20 +31,23 @@ import dev.baton.log.write.WriterLease;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +59,7 @@ public final class ClusterAbandonment {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAbandonment.class);
   private static final long COMMAND_TIMEOUT_MS = 15_000;
   private static final long PROBE_TIMEOUT_MS = 1_000;
+  private static final long COPY_TIMEOUT_MS = 20_000;
 
   /**
    * Longer than the lease, so that a writer which returns later changes its route before it acks.
@@ -103,19 +107,51 @@ public final class ClusterAbandonment {
       throw new BatonException(
           ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
     }
-    boolean isHealthy =
-        Futures.awaitResult(LogClusterMonitor.checkHealth(stores, name)).stream()
-            .allMatch(check -> check.outcome() == HealthCheck.Outcome.PASSED);
     // Listed first, so that the commands follow the last failed fence without a delay.
     List<String> destinations = listDestinations(name, snapshot);
-    DamageInspector inspector =
-        new DamageInspector(
+    SegmentProbe probe = createProbe(name, isLossAccepted ? fenceRetryMs : 0);
+    List<PartitionDamage> damages =
+        inspectPartitions(name, snapshot, probe, destinations.contains(name));
+    LossReport report =
+        new LossReport(
             name,
-            snapshot,
-            Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS)),
-            new SegmentProbe(stores, isHealthy, isLossAccepted ? fenceRetryMs : 0),
-            rpc);
-    List<PartitionDamage> inspected =
+            isLossAccepted,
+            damages.stream()
+                .filter(PartitionDamage::isCurrentSegmentLost)
+                .map(PartitionDamage::describeLostEnd)
+                .sorted(Comparator.comparingInt(LossReport.PartitionLoss::partition))
+                .toList(),
+            damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
+    if (isLossAccepted) {
+      LOG.warn("Abandoning log cluster {}: {}", name, report);
+      continuePartitions(name, damages, destinations, snapshot);
+      releaseLostSegments(name, damages);
+    }
+    return report;
+  }
+
+  /** The health is checked once, when the first call has failed for good. */
+  private SegmentProbe createProbe(String name, long retryMs) {
+    Map<String, CompletableFuture<List<HealthCheck>>> results = new ConcurrentHashMap<>();
+    Function<String, CompletableFuture<List<HealthCheck>>> check =
+        logCluster -> LogClusterMonitor.checkHealth(stores, logCluster);
+    if (!features.isEnabled(Feature.RECORDED_LEASES)) {
+      // A writer that returned during a later check would not fail the command.
+      results.put(name, check.apply(name));
+    }
+    return new SegmentProbe(
+        stores, logCluster -> results.computeIfAbsent(logCluster, check), retryMs);
+  }
+
+  private List<PartitionDamage> inspectPartitions(
+      String name, ClusterSnapshot snapshot, SegmentProbe probe, boolean hasQuorum) {
+    boolean keepsRecords = hasQuorum && features.isEnabled(Feature.PARTIAL_ABANDONMENT);
+    Map<SegmentId, Long> lostOffsets =
+        keepsRecords
+            ? Futures.awaitResult(stores.getStore(name).thenCompose(SegmentStore::findLostOffsets))
+            : Map.of();
+    DamageInspector inspector = new DamageInspector(name, snapshot, probe, lostOffsets, rpc);
+    List<PartitionDamage> damages =
         awaitAll(
                 Futures.awaitResult(MetadataReads.readRoutes(metadata)).values().stream()
                     .map(route ->
@@ -124,38 +160,24 @@ public final class ClusterAbandonment {
             .filter(damage -> !damage.lostIds().isEmpty())
             .toList();
     // A cluster with a quorum has received the fences, so this search may take its time.
-    List<IntactPrefix> prefixes =
-        destinations.contains(name)
-            ? awaitAll(inspected.stream().map(damage -> IntactPrefix.findPrefix(inspector, damage)))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList()
-            : List.of();
-    List<PartitionDamage> damages = new ArrayList<>(inspected);
-    prefixes.forEach(prefix -> damages.remove(prefix.damage()));
-    LossReport report =
-        new LossReport(
-            name,
-            isLossAccepted,
-            Stream.concat(
-                    prefixes.stream().map(IntactPrefix::describeLoss),
-                    damages.stream()
-                        .filter(PartitionDamage::isCurrentSegmentLost)
-                        .map(PartitionDamage::describeLostEnd))
-                .sorted(Comparator.comparingInt(LossReport.PartitionLoss::partition))
-                .toList(),
-            damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
-    if (isLossAccepted) {
-      LOG.warn("Abandoning log cluster {}: {}", name, report);
-      awaitAll(prefixes.stream().map(prefix -> prefix.endSegment(stores)));
-      continuePartitions(name, damages, destinations, snapshot);
-      discardUnusedSegments(
-          name,
-          damages.stream()
-              .flatMap(damage -> damage.lostIds().stream())
-              .collect(Collectors.toSet()));
+    if (keepsRecords) {
+      damages =
+          awaitAll(
+              damages.stream()
+                  .map(damage ->
+                      IntactPrefix.findEnd(probe, damage)
+                          .thenApply(end -> damage.withIntactEnd(end.orElse(null)))));
     }
-    return report;
+    // Read last, because the nodes release what the readers commit during the inspection.
+    List<ConsumerProgress> consumers =
+        Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS));
+    ClusterSnapshot latest = snapshots.get();
+    return damages.stream()
+        .map(damage ->
+            damage.withReaderSequences(
+                DamageInspector.collectReaderSequences(
+                    damage.route().partition(), consumers, latest)))
+        .toList();
   }
 
   private void continuePartitions(
@@ -173,6 +195,7 @@ public final class ClusterAbandonment {
     }
     awaitAll(stopped.stream().map(this::recordHandoff));
     awaitAll(stopped.stream().map(damage -> sendCommand(damage, destinations, snapshot)));
+    new CopyBarrier(metadata, rpc, features, COPY_TIMEOUT_MS).awaitCopies(damages, snapshot);
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     awaitAll(
         damages.stream()
@@ -280,12 +303,15 @@ public final class ClusterAbandonment {
             destination,
             features.isEnabled(Feature.RECORDED_LEASES) ? damage.route().nextEpoch() : null,
             hasExactIds ? damage.listUnreplicatedRanges() : null,
-            hasExactIds ? readers : null),
+            hasExactIds ? readers : null,
+            damage.intactEnd()),
         COMMAND_TIMEOUT_MS);
   }
 
   /** Servers on new disks stay unready for as long as a segment that they cannot repair exists. */
-  private void discardUnusedSegments(String name, Set<SegmentId> lostIds) {
+  private void releaseLostSegments(String name, List<PartitionDamage> damages) {
+    Set<SegmentId> lostIds =
+        damages.stream().flatMap(damage -> damage.lostIds().stream()).collect(Collectors.toSet());
     List<SegmentId> listing =
         SegmentProbe.limitDuration(stores.getStore(name).thenCompose(SegmentStore::listSegments))
             .join()
@@ -293,13 +319,38 @@ public final class ClusterAbandonment {
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     awaitAll(
         listing.stream()
-            .filter(id ->
-                id.partition() < 0
-                    || OrphanCollector.isOrphan(id, name, routes.get(id.partition()))
-                    || lostIds.contains(id))
             .map(id ->
                 SegmentProbe.limitDuration(
-                    stores.getStore(name).thenCompose(store -> store.discardSegment(id)))));
+                    stores
+                        .getStore(name)
+                        .thenCompose(store ->
+                            releaseSegment(
+                                store, name, id, routes.get(id.partition()), lostIds)))));
+  }
+
+  private CompletableFuture<Void> releaseSegment(
+      SegmentStore store,
+      String name,
+      SegmentId id,
+      @Nullable Route route,
+      Set<SegmentId> lostIds) {
+    Segment listed = route == null ? null : route.findSegment(id).orElse(null);
+    if (listed != null) {
+      return listed.isWhollyAbandoned()
+          ? store.discardSegment(id)
+          : IntactPrefix.endSegment(store, listed);
+    }
+    if (id.partition() < 0 || OrphanCollector.isOrphan(id, route) || lostIds.contains(id)) {
+      return store.discardSegment(id);
+    }
+    if (route == null || id.epoch() >= route.nextEpoch() || route.hasCopy(id)) {
+      return CompletableFuture.allOf();
+    }
+    // A copy in progress is readable, unlike a replaced or unfinished one from before the loss.
+    return createProbe(name, 0)
+        .readLastRecord(Segment.ofOpen(id, name, ""))
+        .thenCompose(
+            last -> last.isPresent() ? CompletableFuture.allOf() : store.discardSegment(id));
   }
 
   private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> calls) {

@@ -20,7 +20,7 @@ public record LossReport(
    * @param system whether it holds the jobs' state, so that its events are their records
    * @param writerLost whether the end is unknown. More may then be lost than {@code
    *     lostEventCount}, namely what the writer acked after its standbys' last heartbeat.
-   * @param survivingSequence the end of the furthest replica
+   * @param survivingSequence the end of the furthest replica, or of what the log cluster still has
    * @param lostEventCount the acked events after that
    * @param resumeSequence the sequence of the next event
    */

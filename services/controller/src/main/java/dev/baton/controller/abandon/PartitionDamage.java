@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.SequenceRange;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentCopy;
@@ -20,19 +21,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one partition has lost with a log cluster, and what survives elsewhere.
  *
- * @param lostIds the segments of {@code route}, and their copies, that the cluster cannot serve
- * @param knowledge by the name of a live ingest node; empty unless the current segment is lost
+ * @param losses the segments of {@code route}, and their copies, that the cluster cannot serve.
+ *     Each has its lost ranges, or none if it is lost whole
+ * @param knowledge by lost segment, and then by the name of a live ingest node
+ * @param intactEnd see {@link IntactPrefix}
  * @param readerSequences by consumer key: what it has applied if it reports that, or else committed
  */
 record PartitionDamage(
     Route route,
     boolean isSystem,
-    Set<SegmentId> lostIds,
-    Map<String, SegmentKnowledge> knowledge,
+    Map<SegmentId, List<LostRange>> losses,
+    Map<SegmentId, Map<String, SegmentKnowledge>> knowledge,
+    @Nullable Checkpoint intactEnd,
     Map<String, Long> readerSequences) {
   /**
    * More events than a writer acks in an hour, so that no sequence is used twice. After a crash of
@@ -40,13 +45,40 @@ record PartitionDamage(
    */
   private static final long SEQUENCE_MARGIN = 1_000_000_000;
 
+  /** The events of a lost segment that the ingest node {@code nodeName} has in memory. */
+  record RetainedEvents(String nodeName, long firstSequence) {}
+
+  PartitionDamage withIntactEnd(@Nullable Checkpoint end) {
+    return new PartitionDamage(route, isSystem, losses, knowledge, end, readerSequences);
+  }
+
+  PartitionDamage withReaderSequences(Map<String, Long> sequences) {
+    return new PartitionDamage(route, isSystem, losses, knowledge, intactEnd, sequences);
+  }
+
+  Set<SegmentId> lostIds() {
+    return losses.keySet();
+  }
+
+  /** Returns the most that one node retains of {@code segment}, up to its end. */
+  Optional<RetainedEvents> findRetainedEvents(Segment segment) {
+    Checkpoint end = segment.end();
+    return knowledge.getOrDefault(segment.id(), Map.of()).entrySet().stream()
+        .filter(reply ->
+            end == null
+                ? reply.getValue().knowsEnd()
+                : reply.getValue().retainedSequence() != reply.getValue().confirmedSequence())
+        .map(reply -> new RetainedEvents(reply.getKey(), reply.getValue().retainedSequence()))
+        .min(Comparator.comparingLong(RetainedEvents::firstSequence));
+  }
+
   boolean isCurrentSegmentLost() {
-    return lostIds.contains(route.currentSegment().id());
+    return losses.containsKey(route.currentSegment().id());
   }
 
   /** Returns the segment's writer, or else the node with the most batch IDs. */
   String selectNode() {
-    return knowledge.entrySet().stream()
+    return getCurrentKnowledge().entrySet().stream()
         .max(
             Map.Entry.comparingByValue(
                 Comparator.comparing(SegmentKnowledge::knowsEnd)
@@ -60,7 +92,8 @@ record PartitionDamage(
   LossReport.PartitionLoss describeLostEnd() {
     long knownSequence = findHighestSequence();
     boolean isWriterLost = isWriterLost();
-    long survivingSequence = isWriterLost ? findReplicatedSequence() : knownSequence;
+    long survivingSequence =
+        isWriterLost ? Math.max(findReplicatedSequence(), getIntactSequence()) : knownSequence;
     return new LossReport.PartitionLoss(
         route.partition(),
         isSystem,
@@ -84,7 +117,11 @@ record PartitionDamage(
             new LossReport.ConsumerLoss(
                 consumer,
                 route.partition(),
-                Math.max(sequence, ranges.getFirst().firstSequence()),
+                ranges.stream()
+                    .filter(range -> range.endSequence() > sequence)
+                    .findFirst()
+                    .map(range -> Math.max(sequence, range.firstSequence()))
+                    .orElse(sequence),
                 lostCount));
       }
     });
@@ -123,19 +160,32 @@ record PartitionDamage(
   }
 
   /**
-   * Returns {@code latest} without lost copies, and with each lost segment that had already ended
-   * as abandoned.
+   * Returns {@code latest} without lost copies, and with each lost segment as abandoned. The
+   * successor of a lost writer has done that for the current segment.
    */
   Route abandonEndedSegments(Route latest) {
     return latest.withSegments(
         latest.segments().stream()
             .map(segment -> segment.withCopy(findSurvivingCopy(segment).orElse(null)))
-            .map(segment ->
-                segment.id().epoch() < route.currentSegment().id().epoch()
-                        && lostIds.contains(segment.id())
-                    ? segment.withState(new SegmentState.Abandoned(requireNonNull(segment.end())))
-                    : segment)
+            .map(this::abandonSegment)
             .toList());
+  }
+
+  private Segment abandonSegment(Segment segment) {
+    List<LostRange> lostRanges = losses.get(segment.id());
+    boolean wasEnded = segment.id().epoch() < route.currentSegment().id().epoch();
+    return lostRanges != null
+            && (wasEnded || (!isWriterLost() && segment.state() instanceof SegmentState.Evacuated))
+        ? segment.withState(new SegmentState.Abandoned(requireNonNull(segment.end()), lostRanges))
+        : segment;
+  }
+
+  private Map<String, SegmentKnowledge> getCurrentKnowledge() {
+    return knowledge.getOrDefault(route.currentSegment().id(), Map.of());
+  }
+
+  private long getIntactSequence() {
+    return intactEnd == null ? 0 : intactEnd.sequence();
   }
 
   private long findReplicatedSequence() {
@@ -151,42 +201,56 @@ record PartitionDamage(
     List<SequenceRange> ranges = new ArrayList<>();
     long firstSequence = 0;
     for (Segment segment : route.withoutPending().segments()) {
-      long endSequence = segment.end() == null ? findLostEndSequence() : segment.end().sequence();
-      if (lostIds.contains(segment.id())) {
-        ranges.add(
-            new SequenceRange(
-                firstSequence,
-                findSurvivingCopy(segment)
-                    .map(copy -> copy.start().sequence())
-                    .orElse(endSequence)));
+      long endSequence = segment.end() == null ? findHighestSequence() : segment.end().sequence();
+      List<LostRange> lostRanges = losses.get(segment.id());
+      if (lostRanges != null) {
+        long availableSequence =
+            Math.min(
+                findSurvivingCopy(segment).map(copy -> copy.start().sequence()).orElse(endSequence),
+                findRetainedEvents(segment).map(RetainedEvents::firstSequence).orElse(endSequence));
+        if (segment.end() == null && intactEnd != null) {
+          ranges.add(new SequenceRange(intactEnd.sequence(), endSequence));
+        } else if (lostRanges.isEmpty()) {
+          // An earlier abandonment has reported its gap at the end, which includes the margin.
+          long storedSequence =
+              segment.findLostSuffix().map(LostRange::firstSequence).orElse(endSequence);
+          ranges.add(new SequenceRange(firstSequence, Math.min(availableSequence, storedSequence)));
+        }
+        for (LostRange range : lostRanges) {
+          long first = Math.max(firstSequence, range.firstSequence());
+          if (first < availableSequence) {
+            ranges.add(
+                new SequenceRange(first, Math.min(availableSequence, range.end().sequence())));
+          }
+        }
       }
       firstSequence = endSequence;
     }
     return ranges;
   }
 
-  private Optional<SegmentCopy> findSurvivingCopy(Segment segment) {
-    return Optional.ofNullable(segment.copy()).filter(copy -> !lostIds.contains(copy.id()));
+  /** Returns the start of the surviving copy of an ended segment, or else the segment's end. */
+  long findCopiedSequence(Segment segment) {
+    return findSurvivingCopy(segment)
+        .map(SegmentCopy::start)
+        .orElseGet(() -> requireNonNull(segment.end()))
+        .sequence();
   }
 
-  private long findLostEndSequence() {
-    return knowledge.values().stream()
-        .filter(SegmentKnowledge::knowsEnd)
-        .findFirst()
-        .map(SegmentKnowledge::retainedSequence)
-        .orElseGet(this::findHighestSequence);
+  private Optional<SegmentCopy> findSurvivingCopy(Segment segment) {
+    return Optional.ofNullable(segment.copy()).filter(copy -> !losses.containsKey(copy.id()));
   }
 
   boolean isWriterLost() {
-    return knowledge.values().stream().noneMatch(SegmentKnowledge::knowsEnd);
+    return getCurrentKnowledge().values().stream().noneMatch(SegmentKnowledge::knowsEnd);
   }
 
   long findHighestSequence() {
     return Stream.of(
-            knowledge.values().stream().map(SegmentKnowledge::confirmedSequence),
+            getCurrentKnowledge().values().stream().map(SegmentKnowledge::confirmedSequence),
             readerSequences.values().stream(),
             route.findStartAfter(_ -> true).map(Checkpoint::sequence).stream())
         .flatMap(Function.identity())
-        .reduce(0L, Math::max);
+        .reduce(getIntactSequence(), Math::max);
   }
 }

@@ -63,26 +63,24 @@ public final class OrphanCollector {
         Objects.requireNonNullElse(previousListings.put(logCluster, Set.copyOf(listing)), Set.of());
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     for (SegmentId id : listing) {
-      if (id.partition() < 0
-          ? previous.contains(id)
-          : isOrphan(id, logCluster, routes.get(id.partition()))) {
+      if (id.partition() < 0 ? previous.contains(id) : isOrphan(id, routes.get(id.partition()))) {
         Futures.awaitResult(store.deleteSegment(id));
         LOG.info("Deleted orphan segment {} on {}", id, logCluster);
       }
     }
   }
 
-  /** Returns whether {@code route} will never list the segment {@code id} of {@code logCluster}. */
-  public static boolean isOrphan(SegmentId id, String logCluster, @Nullable Route route) {
+  /** Returns whether {@code route} will never list the segment {@code id}. */
+  public static boolean isOrphan(SegmentId id, @Nullable Route route) {
     return route != null
         && id.epoch() < route.nextEpoch()
         && route.segments().stream()
-            .noneMatch(segment -> segment.id().equals(id) || mayBeCopy(id, logCluster, segment));
+            .noneMatch(segment -> segment.id().equals(id) || mayBeCopy(id, segment));
   }
 
   /** A copy has its original's epoch, and enters the route only once it is complete. */
-  private static boolean mayBeCopy(SegmentId id, String logCluster, Segment original) {
+  private static boolean mayBeCopy(SegmentId id, Segment original) {
     return (original.copy() != null && original.copy().id().equals(id))
-        || (original.id().epoch() == id.epoch() && original.acceptsCopyOn(logCluster));
+        || (original.id().epoch() == id.epoch() && original.acceptsCopy());
   }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagEventCount the confirmed events of its data partitions that it has not processed
  * @param stalenessMs that of its stalest running reader; users' consumers do not report it
- * @param waitingFor by failed log cluster, the partitions that have left it and whose next events
- *     only it has
+ * @param waitingFor by failed log cluster, the partitions that have continued, and of whose ended
+ *     segments it needs one there
  */
 public record ConsumerView(
     String id,
@@ -80,8 +80,12 @@ public record ConsumerView(
           .forEach((partition, progress) -> {
             Route route = snapshot.routes().get(partition);
             if (route != null
-                && !route.currentSegment().logCluster().equals(failed)
-                && route.withoutPending().needsCluster(failed, progress.checkpoint().position())) {
+                && (!route.currentSegment().logCluster().equals(failed)
+                    || snapshot.writers().containsKey(partition))
+                && route.segments().stream()
+                    .anyMatch(segment ->
+                        segment.end() != null
+                            && segment.needsCluster(failed, progress.checkpoint().position()))) {
               blocked.computeIfAbsent(failed, _ -> new ArrayList<>()).add(partition);
             }
           });

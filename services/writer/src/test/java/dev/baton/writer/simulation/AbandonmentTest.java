@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
@@ -85,6 +86,71 @@ class AbandonmentTest {
                 .map(logged -> logged.batch().id().low())
                 .containsExactly(2L, 3L);
           }
+        });
+  }
+
+  /** The standby may have restarted, and then knows the surviving batch only from the log. */
+  @Test
+  void readersGetTheIntactPrefixAndThenAGap() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+          PartitionedLog log = cluster.startNode("client").log();
+          appendBatch(simulation, log, 1);
+          Checkpoint intactEnd =
+              readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+          appendBatch(simulation, log, 2);
+          Checkpoint ahead = readUntil(simulation, log, intactEnd, 2).getLast().checkpoint();
+          cluster
+              .getLogCluster("blue")
+              .store()
+              .setReadFilter((_, records) ->
+                  records.getLast().offset() < intactEnd.position().offset()
+                      ? CompletableFuture.completedFuture(records)
+                      : CompletableFuture.failedFuture(
+                          new LostRecordsException("no server has it")));
+          cluster.getNode("ingest-0").process().crash();
+          if (simulation.drawBoolean(0.5)) {
+            cluster.startNode("ingest-1");
+          }
+          simulation.advanceTime(10_000);
+
+          CompletableFuture<Integer> epoch =
+              cluster
+                  .rpc()
+                  .createClient(cluster.getNode("client").process())
+                  .call(
+                      SimulatedCluster.toEndpoint("ingest-1"),
+                      AbandonMethods.ABANDON,
+                      new Abandonment(
+                          cluster.getCurrentSegment(0).id(),
+                          1,
+                          RESUME_SEQUENCE,
+                          "green",
+                          2,
+                          null,
+                          null,
+                          intactEnd),
+                      5_000);
+          simulation.advanceUntil(5_000, epoch::isDone);
+          assertThat(epoch).isCompleted();
+          List.of(1, 2, 3).forEach(number -> appendBatch(simulation, log, number));
+
+          List<ReadResult> results =
+              readUntil(simulation, log, Checkpoint.START, RESUME_SEQUENCE + 2);
+          assertThat(results.stream().map(ReadResult::gap).filter(Objects::nonNull))
+              .containsExactly(new SequenceRange(1, RESUME_SEQUENCE));
+          assertThat(results)
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .containsExactly(1L, 2L, 3L);
+          assertThat(
+                  readUntil(simulation, log, ahead, RESUME_SEQUENCE + 2).stream()
+                      .map(ReadResult::gap)
+                      .filter(Objects::nonNull))
+              .containsExactly(new SequenceRange(2, RESUME_SEQUENCE));
         });
   }
 

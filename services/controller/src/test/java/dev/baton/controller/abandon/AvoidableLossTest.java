@@ -1,0 +1,197 @@
+package dev.baton.controller.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.common.FeatureGate;
+import dev.baton.common.Json;
+import dev.baton.common.UnavailableException;
+import dev.baton.controller.FakeCluster;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.LostRecordsException;
+import dev.baton.log.Position;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.format.RecordState;
+import dev.baton.log.route.LostRange;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
+import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
+import dev.baton.log.write.Abandonment;
+import dev.baton.logclient.protocol.AbandonMethods;
+import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An abandonment gives up neither what a log cluster may still have, nor what a writer retains. */
+@Execution(ExecutionMode.CONCURRENT)
+class AvoidableLossTest {
+  private static final SegmentId FIRST_ID = new SegmentId(0, 1, 7);
+  private static final long RETAINED_SEQUENCE = 30;
+
+  private final FakeCluster cluster = new FakeCluster(1).createPartitions();
+  private boolean isRetaining;
+
+  @BeforeEach
+  void commitProgress() {
+    ConsumerProgress progress =
+        new ConsumerProgress(
+            ConsumerProgress.Kind.USER,
+            "export",
+            Map.of(
+                0,
+                new PartitionProgress(
+                    FakeCluster.createCheckpoint(1, RETAINED_SEQUENCE), List.of())));
+    cluster.putEntry(Tables.CONSUMERS, progress.key(), progress);
+    cluster.movePartition(1, "green");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reachability, WARNING, true",
+    "durability, FAILED, true",
+    "reachability, WARNING, false",
+    "free_space, WARNING, false",
+    "zones, FAILED, false"
+  })
+  void failedReadIsNoLossUnlessACheckExplainsIt(
+      String checkName, HealthCheck.Outcome outcome, boolean isTimeout) {
+    cluster.movePartition(0, "green");
+    cluster.getStore("blue").setHealth(List.of(new HealthCheck(checkName, outcome, "", "")));
+    cluster
+        .getStore("blue")
+        .setReadFilter((_, _) ->
+            isTimeout
+                ? new CompletableFuture<>()
+                : CompletableFuture.failedFuture(new UnavailableException("overloaded")));
+
+    assertThatThrownBy(() -> abandonBlue(true)).hasMessageContaining("may still have it");
+
+    assertThat(getFirstSegment().isAbandoned()).isFalse();
+    assertThat(cluster.getStore("blue").listSegments().join()).contains(FIRST_ID);
+  }
+
+  @Test
+  void endedSegmentIsCopiedFromMemoryBeforeItIsAbandoned() {
+    isRetaining = true;
+    cluster.evacuatePartition(0, "green");
+    cluster.failLogCluster("blue");
+
+    assertThat(abandonBlue(false).consumers()).isEmpty();
+    assertThat(getFirstSegment().copy()).isNull();
+    assertThat(abandonBlue(true).consumers()).isEmpty();
+
+    assertThat(getFirstSegment().isAbandoned()).isTrue();
+    assertThat(getFirstSegment().copy()).isNotNull();
+  }
+
+  @Test
+  void segmentOfALiveWriterIsCopiedToItsOwnLogCluster() {
+    isRetaining = true;
+    cluster.failLogCluster("green");
+    cluster.getStore("blue").deleteSegment(FIRST_ID).join();
+
+    assertThat(abandonBlue(true).consumers()).isEmpty();
+
+    assertThat(getFirstSegment().isAbandoned()).as("a new consumer starts after it").isTrue();
+    assertThat(getFirstSegment().copy()).returns("blue", SegmentCopy::logCluster);
+  }
+
+  @Test
+  void onlyLostRecordsInTheMiddleOfASegmentAreGivenUp() {
+    cluster.movePartition(0, "green");
+    loseRecords(50, offset -> offset == 50 || offset == 51 || offset == 70);
+
+    // The record after each loss supplies the checksum from which readers continue.
+    assertThat(abandonBlue(true).consumers())
+        .containsExactly(new LossReport.ConsumerLoss("user:export", 0, 50, 5));
+    assertThat(getFirstSegment().listLostRanges())
+        .containsExactly(
+            new LostRange(50, 50, FakeCluster.createCheckpoint(1, 53)),
+            new LostRange(70, 70, FakeCluster.createCheckpoint(1, 72)));
+    assertThat(cluster.getStore("blue").listSegments().join()).contains(FIRST_ID);
+    assertThat(abandonBlue(false).consumers()).isEmpty();
+  }
+
+  @Test
+  void recordsBeforeTheLostEndOfASegmentAreKept() {
+    cluster.movePartition(0, "green");
+    loseRecords(80, offset -> offset >= 80);
+
+    assertThat(abandonBlue(true).consumers())
+        .containsExactly(new LossReport.ConsumerLoss("user:export", 0, 80, 20));
+    assertThat(getFirstSegment().needsCluster("blue", new Position(1, 79))).isTrue();
+    assertThat(getFirstSegment().needsCluster("blue", new Position(1, 80))).isFalse();
+  }
+
+  /** Gives each other record of the first segment one event. */
+  private void loseRecords(long firstOffset, LongPredicate isLost) {
+    cluster.getStore("blue").setLostOffsets(Map.of(FIRST_ID, firstOffset));
+    cluster
+        .getStore("blue")
+        .setReadFilter((id, records) -> {
+          long offset = records.getFirst().offset();
+          Checkpoint end = FakeCluster.createCheckpoint(1, offset + 1);
+          RecordState stamp =
+              new RecordState(end.sequence(), end.checksum(), 0, 0, 0, Checkpoint.START.position());
+          byte[] bytes = RecordCodec.encodeRecord(new LogRecord.Group(stamp, List.of(), List.of()));
+          return id.equals(FIRST_ID) && isLost.test(offset)
+              ? CompletableFuture.failedFuture(new LostRecordsException("no server has it"))
+              : CompletableFuture.completedFuture(List.of(new SegmentRecord(offset, bytes)));
+        });
+  }
+
+  private LossReport abandonBlue(boolean isLossAccepted) {
+    return new ClusterAbandonment(
+            cluster.metadata,
+            FakeCluster.createRpcClient((_, request) -> Json.toBytes(answerRequest(request))),
+            cluster.getStores(),
+            cluster::takeSnapshot,
+            FeatureGate.ALL_ENABLED,
+            0)
+        .abandonLogCluster("blue", isLossAccepted);
+  }
+
+  private Object answerRequest(Object request) {
+    Route route = cluster.getEntry(Tables.ROUTES, 0);
+    return switch (request) {
+      case SegmentId id ->
+          new AbandonMethods.SegmentKnowledge(
+              100,
+              id.equals(route.currentSegment().id()),
+              isRetaining && id.equals(FIRST_ID) ? RETAINED_SEQUENCE : 100);
+      case Abandonment command -> {
+        cluster.evacuatePartition(0, command.destination());
+        yield 2;
+      }
+      case Segment source -> {
+        SegmentCopy copy =
+            new SegmentCopy(
+                new SegmentId(0, 1, 9),
+                route.currentSegment().logCluster(),
+                FakeCluster.createCheckpoint(1, RETAINED_SEQUENCE),
+                List.of());
+        cluster.putEntry(Tables.ROUTES, 0, route.withSegment(source.withCopy(copy)));
+        yield true;
+      }
+      default -> 3;
+    };
+  }
+
+  private Segment getFirstSegment() {
+    return cluster.getEntry(Tables.ROUTES, 0).segments().getFirst();
+  }
+}
