@@ -11,13 +11,16 @@ import dev.baton.controller.FakeCluster;
 import dev.baton.controller.abandon.LossReport.ConsumerLoss;
 import dev.baton.controller.abandon.LossReport.PartitionLoss;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.format.RecordState;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentCopy;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentId;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the controller reports and commands for data partition 0. */
 class ClusterAbandonmentTest {
@@ -114,8 +118,8 @@ class ClusterAbandonmentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"95, 95, true", "90, 94, false", "89, 95, false"})
-  void keepsAnIntactPrefixThatNoNodeHasPassed(long endOffset, long endSequence, boolean isKept) {
+  @CsvSource({"97, 97", "95, 95", "90, 94", "89, 95", "85, 85"})
+  void keepsAnIntactPrefixAndUsesNoSequenceTwice(long endOffset, long endSequence) {
     List<Long> forcedEnds = new CopyOnWriteArrayList<>();
     SegmentStore damaged = createUnfenceableStore(0, endOffset, endSequence, forcedEnds);
     ClusterAbandonment salvage =
@@ -128,15 +132,43 @@ class ClusterAbandonmentTest {
             FeatureGate.ALL_ENABLED,
             0);
     LossReport preview = salvage.abandonLogCluster("blue", false);
-    assertThat(preview.partitions().contains(new PartitionLoss(0, false, true, 95, 0, 95)))
-        .isEqualTo(isKept);
+    long survivingSequence = Math.max(90, endSequence);
+    long knownSequence = Math.max(95, endSequence);
+    assertThat(preview.partitions())
+        .contains(
+            new PartitionLoss(
+                0,
+                false,
+                true,
+                survivingSequence,
+                knownSequence - survivingSequence,
+                knownSequence + 1_000_000_000));
     assertThat(forcedEnds).isEmpty();
 
     assertThat(salvage.abandonLogCluster("blue", true).partitions())
         .isEqualTo(preview.partitions());
-    assertThat(forcedEnds).isEqualTo(isKept ? List.of(endOffset) : List.of());
-    assertThat(commands.stream().noneMatch(command -> command.segment().partition() == 0))
-        .isEqualTo(isKept);
+    assertThat(commands)
+        .filteredOn(command -> command.segment().partition() == 0)
+        .singleElement()
+        .returns(new Checkpoint(new Position(1, endOffset), endSequence, 0), Abandonment::intactEnd)
+        .returns(
+            List.of(new SequenceRange(survivingSequence, Long.MAX_VALUE)), Abandonment::lostRanges);
+    assertThat(forcedEnds).as("ends forced before the route has the gap").isEmpty();
+
+    Route route = cluster.getEntry(Tables.ROUTES, 0);
+    Checkpoint end =
+        new Checkpoint(
+            new Position(1, SegmentState.Abandoned.UNKNOWN_OFFSET),
+            knownSequence + 1_000_000_000,
+            7);
+    cluster.putEntry(
+        Tables.ROUTES,
+        0,
+        route.withSuccessor(
+            new SegmentState.Abandoned(end, List.of(new LostRange(endOffset, endSequence, end))),
+            Segment.ofOpen(new SegmentId(0, 2, 7), "green", "ingest-1")));
+    assertThat(salvage.abandonLogCluster("blue", true).consumers()).isEmpty();
+    assertThat(forcedEnds).containsExactly(endOffset);
   }
 
   @Test
@@ -226,8 +258,8 @@ class ClusterAbandonmentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"95, true", "96, false"})
-  void keepsASystemPrefixThatNoJobNodeHasPassed(long stateSequence, boolean isKept) {
+  @ValueSource(longs = {95, 96, JobStateSequences.NO_ANSWER})
+  void systemPartitionGetsAGapWhateverTheJobNodesHaveRead(long stateSequence) {
     List<Long> forcedEnds = new CopyOnWriteArrayList<>();
     SegmentStore damaged = createUnfenceableStore(1, 95, 95, forcedEnds);
     new ClusterAbandonment(
@@ -243,7 +275,12 @@ class ClusterAbandonmentTest {
             0)
         .abandonLogCluster("blue", true);
 
-    assertThat(forcedEnds).isEqualTo(isKept ? List.of(95L) : List.of());
+    assertThat(forcedEnds).isEmpty();
+    assertThat(commands)
+        .filteredOn(command -> command.segment().partition() == 1)
+        .singleElement()
+        .returns(95L, Abandonment::survivingSequence)
+        .returns(1_000_000_095L, Abandonment::resumeSequence);
   }
 
   @Test
@@ -297,6 +334,8 @@ class ClusterAbandonmentTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "openReader" -> reader;
+              case "findLostOffsets" -> completedFuture(Map.of());
+              case "listSegments" -> completedFuture(List.of(new SegmentId(partition, 1, 7)));
               case "probeServers" -> completedFuture(Availability.ALL_SERVERS);
               case "checkHealth" ->
                   completedFuture(
@@ -326,7 +365,11 @@ class ClusterAbandonmentTest {
       removals.add(removal);
       return Json.toBytes(3);
     }
-    return Json.toBytes(new AbandonMethods.SegmentKnowledge(95, isWriterAlive, 70));
+    // The node retains nothing of an ended segment.
+    boolean isEnded =
+        request instanceof SegmentId id
+            && !cluster.getEntry(Tables.ROUTES, id.partition()).currentSegment().id().equals(id);
+    return Json.toBytes(new AbandonMethods.SegmentKnowledge(95, isWriterAlive, isEnded ? 95 : 70));
   }
 
   private void commitOffset(ConsumerProgress.Kind kind, String name, long offset) {
