@@ -101,6 +101,10 @@ final class LedgerGuard {
     return state != null && entryId < state.end();
   }
 
+  boolean hasLimbo(long ledgerId) {
+    return limbo.containsKey(ledgerId);
+  }
+
   List<Limbo> listLimbo() {
     return List.copyOf(limbo.values());
   }

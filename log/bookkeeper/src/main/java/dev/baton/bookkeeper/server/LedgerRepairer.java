@@ -28,6 +28,9 @@ final class LedgerRepairer {
   private static final int MAX_BATCH_ENTRY_COUNT = 1_024;
   private static final int MAX_BYTES_PER_SECOND = 64 << 20;
 
+  /** A pass that copies more is catching up, as after a pause, and the bookie is not ready. */
+  private static final int MAX_ROUTINE_COPY_BYTES = MAX_BYTES_PER_SECOND / 2;
+
   private final String self;
   private final TableCache<LedgerRecord> ledgers;
   private final GuardedBookie bookie;
@@ -48,6 +51,9 @@ final class LedgerRepairer {
 
   /** The journal syncs in order, so this covers all earlier copies. */
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
+
+  /** Counts the current pass. */
+  private long copiedBytes;
 
   private volatile int incompleteLedgerCount;
   private volatile boolean isComplete;
@@ -82,6 +88,11 @@ final class LedgerRepairer {
     lostEntries = recheckAbsentEntries(assigned, source);
     List<LedgerRecord> incomplete =
         assigned.stream().filter(ledger -> !verifyLedger(ledger, getTargetEnd(ledger))).toList();
+    // The limbo of a closed ledger ends before its copy, and must not leave the bookie ready.
+    if (incomplete.stream().anyMatch(ledger -> guard.hasLimbo(ledger.ledgerId()))) {
+      isComplete = false;
+    }
+    copiedBytes = 0;
     endLimbo(assigned);
     int remainingCount = incomplete.size();
     incompleteLedgerCount = remainingCount;
@@ -205,8 +216,13 @@ final class LedgerRepairer {
     List<StoredEntry> entries = source.readBatch(ledger, missingOffset, gapEnd);
     if (!entries.isEmpty()) {
       entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
-      bandwidth.acquire(
-          entries.stream().mapToInt(entry -> entry.header().length + entry.payload().length).sum());
+      int byteCount =
+          entries.stream().mapToInt(entry -> entry.header().length + entry.payload().length).sum();
+      copiedBytes += byteCount;
+      if (copiedBytes > MAX_ROUTINE_COPY_BYTES) {
+        isComplete = false;
+      }
+      bandwidth.acquire(byteCount);
       return true;
     }
     if (!source.haveAllPeersAnswered(ledger) || !isAbsenceProven(ledger)) {

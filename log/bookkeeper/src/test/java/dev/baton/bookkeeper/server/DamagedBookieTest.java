@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
+import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.bookkeeper.storage.FileDamage;
@@ -170,6 +171,29 @@ class DamagedBookieTest extends BookieFaultFixture {
     bookies.startBookie(1);
     bookies.startBookie(2);
     assertServesAlone(0, appended);
+  }
+
+  @Test
+  void emptyBookieIsUnreadyUntilItHasCopiedASegmentThatWasOpenAtItsStart() throws Exception {
+    // The repair's bandwidth limit stretches this copy over 3 s.
+    int recordCount = 200;
+    for (int index = 0; index < recordCount; index++) {
+      TestSegments.appendRecords(appender, 1, 1 << 20);
+    }
+    bookies.stopBookie(0);
+    bookies.wipeDisk(0);
+    bookies.startBookie(0);
+    // One pass of the repair sees the segment open.
+    Thread.sleep(1_500);
+
+    fenceWithRetries();
+    BookieConnections connections = bookies.openConnections();
+    bookies.waitUntilReady(0);
+
+    assertThat(awaitResult(connections.readLastEntry("blue-0", LedgerRecord.toLedgerId(id))))
+        .isPresent();
+    assertThat(awaitResult(connections.readStatuses()).get("blue-0").incompleteLedgerCount())
+        .isZero();
   }
 
   @Test
