@@ -7,6 +7,8 @@ public enum Feature {
   DISK_IDENTITY(2),
   BOOT_ID(3),
   KAFKA_CHECKPOINTS(2),
+  /** Ingest nodes delete a trial segment without trimming the Kafka log that it shares. */
+  KAFKA_TRIALS(3),
 
   JOURNAL_INVENTORY(2),
   RECORDED_DELETION(2),

@@ -3,11 +3,13 @@ package dev.baton.controller.switching;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.logclient.protocol.CapacityTrial;
 import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Role;
 import dev.baton.node.RecoveryBudget;
 import dev.baton.transport.rpc.RpcClient;
@@ -43,6 +45,13 @@ public record CapacityCheck(RpcClient rpc, FeatureGate features) {
           NAME,
           HealthCheck.Outcome.WARNING,
           "the present byte rate was not tried, and a failed target cannot be evacuated",
+          "Run \"baton upgrade finalize\" first.");
+    }
+    if (!features.isEnabled(Feature.KAFKA_TRIALS) && isKafka(wholeTrial.logCluster(), snapshot)) {
+      return new HealthCheck(
+          NAME,
+          HealthCheck.Outcome.WARNING,
+          "the present byte rate was not tried, because an older ingest node's trial on Kafka can delete unread records",
           "Run \"baton upgrade finalize\" first.");
     }
     List<Integer> partitions = selectPartitions(wholeTrial, snapshot);
@@ -122,6 +131,12 @@ public record CapacityCheck(RpcClient rpc, FeatureGate features) {
         .flatMap(partitions -> partitions.stream().limit(Math.round(share * partitions.size())))
         .sorted()
         .toList();
+  }
+
+  /** Also true for a log cluster that was registered after {@code snapshot}. */
+  private static boolean isKafka(String name, ClusterSnapshot snapshot) {
+    Versioned<LogCluster> entry = snapshot.logClusters().get(name);
+    return entry == null || entry.value().engine().equals("kafka");
   }
 
   private static double computeShare(double presentCores, NodeObservation node) {

@@ -43,10 +43,7 @@ class UpgradeIT {
     cluster.connectClient();
     NodeFaults nodes = cluster.nodes();
     Process consumer = previous.startConsumer(CONSUMER);
-    Conditions.waitUntil(
-        "the consumer is registered",
-        TIMEOUT,
-        () -> cluster.admin().get("/admin/consumers").findValuesAsText("name").contains(CONSUMER));
+    waitForConsumer();
     CheckedLoad load = cluster.startLoad();
     switches = new ContinuousSwitch(cluster.admin());
 
@@ -118,6 +115,41 @@ class UpgradeIT {
     load.assertPromises();
     nodes.assertRunning(nodes.listAll());
     cluster.admin().waitUntilHealthy();
+  }
+
+  @Test
+  void preflightWithIngestNodesOfFeatureLevel2KeepsAStoppedConsumersRecordsOnKafka()
+      throws Exception {
+    new Release(cluster, "6ae9c69")
+        .runCommand(
+            "local",
+            "start",
+            "--blue=kafka",
+            "--partitions=4",
+            "--base-port=" + TestPorts.reserveBlock());
+    cluster.connectClient();
+    NodeFaults nodes = cluster.nodes();
+    nodes.stopNodes(nodes.listRole("controller"));
+    nodes.startNodes(nodes.listRole("controller"));
+    Process consumer = cluster.startConsumer(CONSUMER);
+    waitForConsumer();
+    CheckedLoad load = cluster.startLoad();
+    consumer.destroy();
+    consumer.waitFor();
+    load.waitForAcks();
+
+    cluster.admin().runSwitch("green");
+    cluster.admin().runSwitch("blue");
+
+    cluster.startConsumer(CONSUMER);
+    load.assertPromises(cluster.getConsumerOutput(CONSUMER));
+  }
+
+  private void waitForConsumer() {
+    Conditions.waitUntil(
+        "the consumer is registered",
+        TIMEOUT,
+        () -> cluster.admin().get("/admin/consumers").findValuesAsText("name").contains(CONSUMER));
   }
 
   private void upgradeNodes(List<String> names) throws Exception {
