@@ -3,6 +3,8 @@ package dev.baton.engine;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Service;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
@@ -33,5 +35,13 @@ public interface LogEngine {
             new InvalidInputException(
                 "engine \"%s\" is not one of %s"
                     .formatted(name, engines.stream().map(LogEngine::name).toList())));
+  }
+
+  /**
+   * Returns the changes that forget the former servers of {@code logCluster}, which has no
+   * segments. Blocks.
+   */
+  default List<Change> planReset(String logCluster, MetadataStore metadata) {
+    return List.of();
   }
 }

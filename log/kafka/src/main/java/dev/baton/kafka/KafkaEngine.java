@@ -7,9 +7,12 @@ import dev.baton.kafka.client.KafkaStore;
 import dev.baton.kafka.server.EmbeddedBroker;
 import dev.baton.log.segment.CloseSafeSegmentStore;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
+import java.util.List;
 
 /** Log clusters on Apache Kafka: brokers that Baton runs, or a user's own. */
 public final class KafkaEngine implements LogEngine {
@@ -26,5 +29,10 @@ public final class KafkaEngine implements LogEngine {
   @Override
   public Service startServer(LogServerSettings settings, NodeContext node) {
     return EmbeddedBroker.start(settings, node);
+  }
+
+  @Override
+  public List<Change> planReset(String logCluster, MetadataStore metadata) {
+    return KafkaStore.planReset(logCluster, metadata);
   }
 }

@@ -19,6 +19,7 @@ import dev.baton.log.segment.SegmentRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class KafkaSegment implements SegmentReader {
   private static final int MAX_OPEN_ATTEMPT_COUNT = 4;
+  private static final long DISCARD_TIMEOUT_MS = 2_000;
 
   private final SegmentId id;
   private final KafkaClients clients;
@@ -115,6 +117,17 @@ final class KafkaSegment implements SegmentReader {
                     : log.append(ChainHeader.ofClaim(id), new byte[0])
                         .thenCompose(this::removeExtent))
             .thenCompose(this::deleteRecords));
+  }
+
+  /** If the brokers do not answer, a later trim of the partition deletes the records. */
+  CompletableFuture<Void> discardSegment() {
+    return deleteSegment()
+        .orTimeout(DISCARD_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(_ ->
+            table
+                .updatePartition(
+                    id.partition(), segments -> segments.withoutSegment(id, segments.logStart()))
+                .thenAccept(_ -> {}));
   }
 
   /** Returns the segments of the Kafka log's owner, which may need records of any age. */

@@ -1,7 +1,9 @@
 package dev.baton.kafka.client;
 
 import dev.baton.common.Cancellable;
+import dev.baton.common.ClusterCredentials;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.InvalidInputException;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.log.segment.Availability;
@@ -10,6 +12,8 @@ import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
@@ -18,13 +22,16 @@ import dev.baton.node.ClusterAccess;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A Kafka log cluster. */
 public final class KafkaStore implements SegmentStore {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaStore.class);
   private static final long VERIFICATION_TIMEOUT_MS = 1_000;
 
   private final RpcClient rpc;
@@ -37,11 +44,19 @@ public final class KafkaStore implements SegmentStore {
   private final Cancellable subscription;
   private final KafkaClients clients;
   private final String address;
-  private final AtomicBoolean isRunByBaton;
+  private final String name;
+  private final String ownClusterId;
+  private final ClusterCredentials credentials;
+  private final TableCache<LogTopic.Identity> identities;
+
+  /** Guarded by this. Present while Baton runs the brokers. */
+  private Optional<String> ownAddress;
+
+  private Map<String, String> clientProperties;
 
   /**
-   * The cluster's credentials go only to brokers that Baton runs, which are the log nodes of this
-   * log cluster. If the first of those registers later, the clients are replaced then.
+   * The cluster's credentials go only to brokers that Baton runs. If those register or move later,
+   * the clients are replaced then. Blocks.
    */
   public KafkaStore(LogCluster logCluster, ClusterAccess cluster) {
     topic = new LogTopic(logCluster.name(), cluster.metadata(), cluster.awaitSettings());
@@ -50,23 +65,26 @@ public final class KafkaStore implements SegmentStore {
     features = cluster.watchFeatures();
     nodes = cluster.awaitTable(Tables.NODES);
     isBroker = node -> logCluster.name().equals(node.logCluster());
-    ClientSettings peerSettings =
-        new ClientSettings(
-            logCluster.address(), PeerSecurity.createClientProperties(cluster.credentials()));
+    credentials = cluster.credentials();
+    identities = cluster.awaitTable(LogTopic.IDENTITIES);
+    ownClusterId =
+        BrokerAddresses.deriveClusterId(cluster.awaitSettings(), logCluster.name()).toString();
+    name = logCluster.name();
     address = logCluster.address();
-    isRunByBaton = new AtomicBoolean(nodes.listValues().stream().anyMatch(isBroker));
-    clients =
-        new KafkaClients(
-            isRunByBaton.get()
-                ? peerSettings
-                : new ClientSettings(logCluster.address(), logCluster.clientProperties()),
-            topic.getName());
+    clientProperties = logCluster.clientProperties();
+    ownAddress = findOwnAddress();
+    clients = new KafkaClients(createSettings(ownAddress, clientProperties), topic.getName());
     subscription =
-        nodes.addListener(name -> {
-          if (nodes.getValue(name).filter(isBroker).isPresent() && !isRunByBaton.getAndSet(true)) {
-            Thread.startVirtualThread(() -> clients.replaceSettings(peerSettings));
+        nodes.addListener(nodeName -> {
+          if (nodes.getValue(nodeName).map(isBroker::test).orElse(true)) {
+            Thread.startVirtualThread(this::followBrokers);
           }
         });
+  }
+
+  /** See {@code LogEngine.planReset}. Blocks. */
+  public static List<Change> planReset(String logCluster, MetadataStore metadata) {
+    return LogTopic.planReset(logCluster, metadata).orElse(List.of());
   }
 
   @Override
@@ -98,6 +116,11 @@ public final class KafkaStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Void> discardSegment(SegmentId id) {
+    return openSegment(id).discardSegment();
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId>> listSegments() {
     return table.listSegments();
   }
@@ -115,16 +138,45 @@ public final class KafkaStore implements SegmentStore {
   }
 
   @Override
-  public void replaceClientProperties(Map<String, String> properties) {
-    if (!isRunByBaton.get()) {
-      clients.replaceSettings(new ClientSettings(address, properties));
+  public synchronized void replaceClientProperties(Map<String, String> properties) {
+    if (ownAddress.isEmpty()) {
+      clients.replaceSettings(createSettings(ownAddress, properties));
     }
+    clientProperties = properties;
   }
 
   @Override
   public void close() {
     subscription.cancel();
     clients.close();
+  }
+
+  private synchronized void followBrokers() {
+    Optional<String> current = findOwnAddress();
+    if (!current.equals(ownAddress)) {
+      try {
+        clients.replaceSettings(createSettings(current, clientProperties));
+        ownAddress = current;
+      } catch (InvalidInputException e) {
+        LOG.error("Keeping the previous brokers of log cluster {}: {}", name, e.getMessage());
+      }
+    }
+  }
+
+  private Optional<String> findOwnAddress() {
+    return BrokerAddresses.findOwnAddress(
+        address,
+        nodes.listValues().stream().filter(isBroker).toList(),
+        identities
+            .getValue(name)
+            .filter(identity -> identity.kafkaClusterId().equals(ownClusterId))
+            .isPresent());
+  }
+
+  private ClientSettings createSettings(Optional<String> brokers, Map<String, String> properties) {
+    return brokers.isPresent()
+        ? new ClientSettings(brokers.get(), PeerSecurity.createClientProperties(credentials))
+        : new ClientSettings(address, properties);
   }
 
   private KafkaSegment openSegment(SegmentId id) {

@@ -84,7 +84,7 @@ final class LogTopic {
 
   record Identity(String kafkaClusterId, String topicId) {}
 
-  private static final Table<Identity> IDENTITIES = new Table<>("kafka-topics", Identity.class, 0);
+  static final Table<Identity> IDENTITIES = new Table<>("kafka-topics", Identity.class, 0);
 
   private final String logCluster;
   private final MetadataStore metadata;
@@ -167,17 +167,24 @@ final class LogTopic {
     try {
       verifyIdentity(admin);
     } catch (LogMismatchException mismatch) {
-      List<Change> changes =
-          new ArrayList<>(
-              Futures.awaitResult(new SegmentTable(metadata, logCluster).planReset())
-                  .orElseThrow(() -> mismatch));
-      Futures.awaitResult(metadata.readEntry(IDENTITIES, logCluster))
-          .ifPresent(identity -> changes.add(IDENTITIES.delete(logCluster, identity.version())));
-      Futures.awaitResult(metadata.commit(changes));
+      Futures.awaitResult(
+          metadata.commit(planReset(logCluster, metadata).orElseThrow(() -> mismatch)));
     }
     if (Futures.awaitResult(readIdentity()).isEmpty()) {
       createTopic(admin);
     }
+  }
+
+  /** Returns the changes that forget the topic, or nothing if a segment exists. Blocks. */
+  static Optional<List<Change>> planReset(String logCluster, MetadataStore metadata) {
+    return Futures.awaitResult(new SegmentTable(metadata, logCluster).planReset())
+        .map(deletions -> {
+          List<Change> changes = new ArrayList<>(deletions);
+          Futures.awaitResult(metadata.readEntry(IDENTITIES, logCluster))
+              .ifPresent(
+                  identity -> changes.add(IDENTITIES.delete(logCluster, identity.version())));
+          return changes;
+        });
   }
 
   TopicDescription describeTopic(Admin admin) {

@@ -54,7 +54,7 @@ public final class DiskRecovery {
   private final LogRepairer repairer;
   private final BrokerPeers peers;
   private final int selfId;
-  private final boolean isClusterEmpty;
+  private final BooleanSupplier isClusterEmpty;
   private final BooleanSupplier needsBothPeers;
   private final Consumer<String> onAcceptedLoss;
   private final Map<String, LogState> repaired = new ConcurrentHashMap<>();
@@ -73,7 +73,7 @@ public final class DiskRecovery {
       VerifiedDisk verified,
       BrokerPeers peers,
       int selfId,
-      boolean isClusterEmpty,
+      BooleanSupplier isClusterEmpty,
       BooleanSupplier needsBothPeers,
       Consumer<String> onAcceptedLoss) {
     this.needsBothPeers = needsBothPeers;
@@ -224,9 +224,12 @@ public final class DiskRecovery {
     while (true) {
       OptionalInt complete =
           replicas.selectCompleteCopy(
-              selfId, copies, hasTimedOut && (isClusterEmpty || !needsBothPeers.getAsBoolean()));
+              selfId,
+              copies,
+              hasTimedOut && (isClusterEmpty.getAsBoolean() || !needsBothPeers.getAsBoolean()));
       if (complete.isEmpty()
-          && !(hasTimedOut && (isClusterEmpty || Files.exists(disk.getOverrideFile())))) {
+          && !(hasTimedOut
+              && (isClusterEmpty.getAsBoolean() || Files.exists(disk.getOverrideFile())))) {
         return false;
       }
       int sourceId =
@@ -256,7 +259,7 @@ public final class DiskRecovery {
       VerifiedLog log, String topicId, int sourceId, LogState copy, boolean isComplete)
       throws IOException {
     String name = log.directory().getName();
-    if (!isComplete && !isClusterEmpty) {
+    if (!isComplete && !isClusterEmpty.getAsBoolean()) {
       LOG.warn(
           "Accepting data loss: {} continues with offsets from {} and below {}",
           name,

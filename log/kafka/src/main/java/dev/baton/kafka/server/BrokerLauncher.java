@@ -1,7 +1,5 @@
 package dev.baton.kafka.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
@@ -12,6 +10,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
 import dev.baton.engine.LogServerStartup;
 import dev.baton.engine.RebootDetector;
+import dev.baton.kafka.client.BrokerAddresses;
 import dev.baton.kafka.client.ClientSettings;
 import dev.baton.kafka.client.PeerSecurity;
 import dev.baton.kafka.metadata.PartitionSegments;
@@ -25,13 +24,13 @@ import dev.baton.kafka.repair.RepairService;
 import dev.baton.kafka.repair.RepairService.Phase;
 import dev.baton.kafka.repair.Scrubber;
 import dev.baton.kafka.repair.VerifiedDisk;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,12 +59,16 @@ final class BrokerLauncher {
   private final Server self;
   private final int nodeId;
   private final Uuid clusterId;
+  private final SegmentTable table;
   private final BrokerPeers peers;
   private final RepairService repairs;
   private final FeatureGate features;
   private final RebootDetector reboots;
   private volatile List<String> startProblems = List.of();
   private volatile boolean isClosed;
+
+  /** Whether the log cluster has had nothing to lose at some time since the disk was verified. */
+  private volatile boolean isClusterEmpty;
 
   /** Guarded by this. Both are set only once the broker serves. */
   private @Nullable KafkaServer server;
@@ -80,11 +83,9 @@ final class BrokerLauncher {
     this.disk = disk;
     self = settings.findServer(node.self().name());
     nodeId = BrokerSettings.getNodeId(settings, self);
-    UUID id =
-        UUID.nameUUIDFromBytes(
-            (node.cluster().awaitSettings().clusterId() + "/" + settings.logCluster())
-                .getBytes(UTF_8));
-    clusterId = new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    clusterId =
+        BrokerAddresses.deriveClusterId(node.cluster().awaitSettings(), settings.logCluster());
+    table = new SegmentTable(node.cluster().metadata(), settings.logCluster());
     peers =
         new BrokerPeers(
             node.cluster(),
@@ -183,7 +184,7 @@ final class BrokerLauncher {
   }
 
   private DiskRecovery verifyDisk() throws IOException {
-    SegmentTable table = new SegmentTable(node.cluster().metadata(), settings.logCluster());
+    isClusterEmpty = LogServerStartup.retryUntilAvailable(this::checkClusterEmpty);
     Map<Integer, PartitionSegments> partitions =
         LogServerStartup.retryUntilAvailable(() -> Futures.awaitResult(table.readPartitions()));
     TopicLayout layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
@@ -198,8 +199,7 @@ final class BrokerLauncher {
         VerifiedDisk.verifyDisk(disk, clusterId.toString(), nodeId, counter.isStale(), trimOffsets),
         peers,
         nodeId,
-        !counter.isMetadataRestored()
-            && partitions.values().stream().allMatch(segments -> segments.extents().isEmpty()),
+        () -> isClusterEmpty,
         reboots::needsBothPeers,
         log ->
             partitions.keySet().stream()
@@ -207,6 +207,16 @@ final class BrokerLauncher {
                 .forEach(partition ->
                     Futures.awaitResult(
                         table.updatePartition(partition, PartitionSegments::withAcceptedLoss))));
+  }
+
+  /** Nothing needs the segments of a retired log cluster. Blocks. */
+  private boolean checkClusterEmpty() {
+    return !counter.isMetadataRestored()
+        && (Futures.awaitResult(
+                    node.cluster().metadata().readEntry(Tables.LOG_CLUSTERS, settings.logCluster()))
+                .filter(entry -> entry.value().retired())
+                .isPresent()
+            || Futures.awaitResult(table.listSegments()).isEmpty());
   }
 
   private void startBroker(KafkaServer starting, DiskRecovery recovery) throws IOException {
@@ -247,6 +257,10 @@ final class BrokerLauncher {
         return true;
       } catch (UnavailableException e) {
         startProblems = List.of("the log server cannot start: " + e.getMessage());
+        // An abandonment or a retirement ends the wait.
+        if (!isClusterEmpty && checkClusterEmpty()) {
+          isClusterEmpty = true;
+        }
         throw e;
       } catch (IOException e) {
         throw new UncheckedIOException("cannot repair " + disk.root() + ": " + e, e);

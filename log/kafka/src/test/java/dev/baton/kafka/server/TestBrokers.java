@@ -71,13 +71,14 @@ final class TestBrokers implements AutoCloseable {
 
   /** Reserves the ports of three servers, each in a zone of its own. */
   static List<Server> createServers() {
+    int firstPort = TestPorts.reserveBlock();
     return IntStream.range(0, 3)
         .mapToObj(index ->
             new Server(
                 "blue-" + index,
                 "zone-" + index,
-                new Endpoint("127.0.0.1", TestPorts.reservePort()),
-                new Endpoint("127.0.0.1", TestPorts.reservePort())))
+                new Endpoint("127.0.0.1", firstPort + 3 * index + 1),
+                new Endpoint("127.0.0.1", firstPort + 3 * index + 2)))
         .toList();
   }
 
@@ -95,7 +96,7 @@ final class TestBrokers implements AutoCloseable {
 
   CompletableFuture<Void> startBroker(int index) {
     Server server = servers.get(index);
-    Endpoint rpcEndpoint = new Endpoint("127.0.0.1", TestPorts.reservePort());
+    Endpoint rpcEndpoint = new Endpoint("127.0.0.1", server.endpoint().port() - 1);
     rpcServers.put(index, RpcServer.start(rpcEndpoint, access.credentials(), threads));
     health.put(index, new NodeHealth());
     NodeInfo node = new NodeInfo(server.name(), Role.LOG, server.zone(), rpcEndpoint, "", "blue");

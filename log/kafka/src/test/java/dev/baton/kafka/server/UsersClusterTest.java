@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
+import dev.baton.common.Endpoint;
 import dev.baton.common.TestCertificates;
 import dev.baton.common.TestPorts;
 import dev.baton.kafka.client.ClientSettings;
@@ -17,8 +18,12 @@ import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.HealthCheck.Outcome;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,6 +141,38 @@ class UsersClusterTest {
             "longer than 5 s", "broker.session.timeout.ms=9000", "replica.lag.time.max.ms=30000");
     assertThatThrownBy(() -> awaitResult(store.createSegment(TestSegments.createId())))
         .hasMessageContaining("3 racks");
+  }
+
+  @Test
+  void formerLogNodesOfTheSameNameDoNotReplaceTheClientProperties() {
+    NodeInfo former =
+        new NodeInfo(
+            "former-1",
+            Role.LOG,
+            "a",
+            new Endpoint("127.0.0.1", TestPorts.reserveBlock()),
+            "",
+            "former");
+    awaitResult(brokers.access.metadata().updateEntry(Tables.NODES, former.name(), _ -> former));
+
+    // This broker has no SASL, so it would not describe its racks after Baton's own login.
+    SegmentStore store = brokers.openStore("former", stockAddress, Map.of());
+
+    assertThat(waitForCheck(store, "zones", Outcome.FAILED).remedy()).contains("broker.rack");
+  }
+
+  @Test
+  void clientsFindBatonsBrokersAfterAllHaveLeftTheRegisteredAddress() {
+    SegmentStore original =
+        TestBrokers.waitUntilHealthy(brokers.openStore("blue", brokers.getAddress(), Map.of()));
+    SegmentId id = TestSegments.createId();
+    List<SegmentRecord> appended =
+        TestSegments.appendRecords(awaitResult(original.createSegment(id)), 5, 100);
+
+    SegmentStore store =
+        brokers.openStore("blue", "127.0.0.1:" + TestPorts.reservePort(), Map.of());
+
+    TestSegments.assertReadable(store, id, appended);
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Tables;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,34 @@ class WipedBrokerTest {
       TestBrokers.waitUntilInSync(store);
       assertThat(awaitResult(store.fenceSegment(id))).isEqualTo(TestSegments.getEnd(appended));
       TestSegments.assertReadable(store, id, appended);
+    }
+  }
+
+  @Test
+  void retiredClusterIsRebuiltOnEmptyDisksAlthoughItLeftSegments(@TempDir Path directory)
+      throws Exception {
+    try (TestBrokers brokers = new TestBrokers(directory, new ClusterCredentials("secret", null))) {
+      brokers.startAllBrokers();
+      SegmentStore store =
+          TestBrokers.waitUntilHealthy(brokers.openStore("blue", brokers.getAddress(), Map.of()));
+      SegmentId leftover = new SegmentId(0, 1, 1);
+      TestSegments.appendRecords(awaitResult(store.createSegment(leftover)), 5, 100);
+      brokers.crashAllBrokers();
+      for (int index = 0; index < 3; index++) {
+        Utils.delete(brokers.getDisk(index).toFile());
+      }
+      LogCluster retired = new LogCluster("blue", "kafka", brokers.getAddress(), Map.of(), true);
+      awaitResult(brokers.access.metadata().updateEntry(Tables.LOG_CLUSTERS, "blue", _ -> retired));
+
+      assertThat(CompletableFuture.runAsync(brokers::startAllBrokers, Thread::startVirtualThread))
+          .succeedsWithin(TestBrokers.TIMEOUT);
+      awaitResult(store.discardSegment(leftover));
+
+      SegmentStore rebuilt =
+          TestBrokers.waitUntilHealthy(brokers.openStore("blue", brokers.getAddress(), Map.of()));
+      SegmentId id = new SegmentId(0, 2, 1);
+      TestSegments.assertReadable(
+          rebuilt, id, TestSegments.appendRecords(awaitResult(rebuilt.createSegment(id)), 5, 100));
     }
   }
 }

@@ -16,17 +16,21 @@ import dev.baton.controller.retention.Retirement;
 import dev.baton.controller.status.LogClusterView;
 import dev.baton.engine.LogEngine;
 import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -106,6 +110,7 @@ public final class LogClusterApi {
       if (changesClientProperties(logCluster)) {
         checkNewProperties(store);
       }
+      discardRetiredState(logCluster, store);
     }
     Futures.awaitResult(
         metadata.updateEntry(
@@ -124,6 +129,25 @@ public final class LogClusterApi {
             }));
     LOG.info("Registered log cluster {}", logCluster);
     return LogClusterView.of(logCluster, snapshots.get());
+  }
+
+  /** A cluster that was down at its retirement left segments, which new servers would wait for. */
+  private void discardRetiredState(LogCluster logCluster, SegmentStore store) {
+    // Listed first, so that none is from after a concurrent registration.
+    List<SegmentId> leftovers = Futures.awaitResult(store.listSegments());
+    Versioned<LogCluster> entry =
+        Futures.awaitResult(metadata.readEntry(Tables.LOG_CLUSTERS, logCluster.name()))
+            .orElse(null);
+    if (entry != null && entry.value().retired()) {
+      Futures.awaitResult(
+          CompletableFuture.allOf(
+              leftovers.stream().map(store::discardSegment).toArray(CompletableFuture<?>[]::new)));
+      List<Change> changes =
+          new ArrayList<>(
+              LogEngine.findEngine(logCluster.engine()).planReset(logCluster.name(), metadata));
+      changes.add(Tables.LOG_CLUSTERS.check(logCluster.name(), entry.version()));
+      Futures.awaitResult(metadata.commit(changes));
+    }
   }
 
   private boolean changesClientProperties(LogCluster logCluster) {
