@@ -1,6 +1,7 @@
 package dev.baton.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -29,7 +30,10 @@ import java.util.Map;
  * fields.
  */
 public final class Json {
-  public static final ObjectMapper MAPPER = buildMapper(JsonMapper.builder());
+  public static final ObjectMapper MAPPER =
+      buildMapper(
+          JsonMapper.builder(
+              JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build()));
 
   private Json() {}
 
@@ -68,9 +72,11 @@ public final class Json {
    */
   public static <T> T parse(ObjectMapper mapper, byte[] bytes, Class<T> type) {
     try {
+      // A factory retains the field names that it has seen, so each document gets its own.
       T value =
           mapper
               .readerFor(type)
+              .with(mapper.getFactory().copy())
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readValue(bytes);
       if (value == null) {

@@ -1,9 +1,13 @@
 package dev.baton.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,5 +35,16 @@ class JsonTest {
     assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), Request[].class))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void retainsNoFieldNameOfADocument() {
+    byte[] json = ("{\"" + "x".repeat(10_000) + "\": 1}").getBytes(UTF_8);
+    WeakReference<String> name =
+        new WeakReference<>(Json.parse(json, JsonNode.class).fieldNames().next());
+
+    System.gc();
+
+    assertThat(name.refersTo(null)).isTrue();
   }
 }

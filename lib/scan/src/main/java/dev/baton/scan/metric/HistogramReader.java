@@ -1,6 +1,8 @@
 package dev.baton.scan.metric;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.baton.common.Json;
 import dev.baton.scan.metric.HistogramPoint.Bucket;
@@ -25,7 +27,15 @@ final class HistogramReader {
 
   private static final ObjectReader COUNTS = Json.MAPPER.readerFor(long[].class);
   private static final ObjectReader BOUNDS = Json.MAPPER.readerFor(double[].class);
-  private static final ObjectReader SIDES = Json.MAPPER.readerFor(Side.class);
+
+  /** Refuses long names, because its factory retains them. */
+  private static final ObjectReader SIDES =
+      Json.MAPPER
+          .readerFor(Side.class)
+          .with(
+              JsonFactory.builder()
+                  .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(64).build())
+                  .build());
 
   private final MetricWarnings warnings;
   private final long[] totalCounts;
