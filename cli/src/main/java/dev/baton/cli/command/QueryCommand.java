@@ -51,20 +51,25 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    boolean hasNoSpec = listing.traceId != null || listing.listsDatasets || listing.listsFields;
+    String queryString = hasNoSpec ? options.buildQueryString() : "";
     ApiClient client = cluster.connectQuery().withTimeout(Duration.ofSeconds(40));
     String segment = ApiClient.encodeSegment(dataset);
     if (listing.traceId != null) {
       printAnswer(
-          client.get("/1/traces/" + ApiClient.encodeSegment(listing.traceId)),
+          client.get("/1/traces/" + ApiClient.encodeSegment(listing.traceId) + queryString),
           QueryCommand::printTrace);
     } else if (listing.listsEvents) {
       printAnswer(
           client.postIdempotent("/1/search/" + segment, options.buildSpec()),
           reply -> reply.path("events").forEach(System.out::println));
     } else if (listing.listsDatasets) {
-      printAnswer(client.get("/1/datasets"), reply -> printRows(reply.path("datasets")));
+      printAnswer(
+          client.get("/1/datasets" + queryString), reply -> printRows(reply.path("datasets")));
     } else if (listing.listsFields) {
-      printAnswer(client.get("/1/columns/" + segment), reply -> printRows(reply.path("columns")));
+      printAnswer(
+          client.get("/1/columns/" + segment + queryString),
+          reply -> printRows(reply.path("columns")));
     } else {
       printAnswer(
           client.postIdempotent("/1/query/" + segment, options.buildSpec()),

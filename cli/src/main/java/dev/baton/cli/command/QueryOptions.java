@@ -1,6 +1,8 @@
 package dev.baton.cli.command;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.client.ApiClient;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import java.io.IOException;
@@ -46,7 +48,8 @@ final class QueryOptions {
   @Option(
       names = "--time-range",
       paramLabel = "SECONDS",
-      description = "How far back to read. Default: 7200.")
+      description =
+          "How far back to read. Default: 7200, or all time for --trace, --datasets and --fields.")
   private @Nullable Long timeRange;
 
   @Option(
@@ -67,6 +70,18 @@ final class QueryOptions {
     Optional.ofNullable(granularity).ifPresent(value -> spec.put("granularity", value));
     Optional.ofNullable(limit).ifPresent(value -> spec.put("limit", value));
     return spec;
+  }
+
+  /** Returns the query string of a trace or a listing, which take no specification. */
+  String buildQueryString() {
+    ObjectNode spec = buildSpec();
+    JsonNode range = spec.remove("time_range");
+    if (!spec.isEmpty()) {
+      throw new InvalidInputException(
+          "--trace, --datasets and --fields take only --time-range, but the options also give "
+              + spec);
+    }
+    return range == null ? "" : "?time_range=" + ApiClient.encodeSegment(range.asText());
   }
 
   private static ObjectNode readSpec(Path file) {

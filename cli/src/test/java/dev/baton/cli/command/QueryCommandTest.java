@@ -2,6 +2,7 @@ package dev.baton.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
@@ -39,7 +40,19 @@ class QueryCommandTest {
         .doesNotContain("Partition");
   }
 
-  /** Returns standard output and standard error for an answer with {@code coverageEntries}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--trace=ab", "--datasets", "--fields"})
+  void listingTakesATimeRangeAndRefusesAFilter(String option) throws IOException {
+    assertThat(runQuery(option + " --time-range=600", "")).contains("?time_range=600");
+    assertThatThrownBy(() ->
+            CommandLine.populateCommand(new QueryCommand(), option, "--where=a exists").call())
+        .hasMessageContaining("only --time-range");
+  }
+
+  /**
+   * Returns the request's URI, standard output and standard error for an answer with {@code
+   * coverageEntries}.
+   */
   private static String runQuery(String option, String coverageEntries) throws IOException {
     byte[] answer = ("{\"coverage\": [" + coverageEntries + "]}").getBytes(UTF_8);
     HttpServer server =
@@ -48,6 +61,7 @@ class QueryCommandTest {
         "/",
         exchange -> {
           try (exchange) {
+            System.out.println(exchange.getRequestURI());
             exchange.sendResponseHeaders(200, answer.length);
             exchange.getResponseBody().write(answer);
           }
@@ -61,7 +75,8 @@ class QueryCommandTest {
       System.setErr(capture);
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
       assertThat(
-              new CommandLine(new QueryCommand()).execute(option, "--url", url, "--token", "key"))
+              new CommandLine(new QueryCommand())
+                  .execute((option + " --token=key --url=" + url).split(" ", -1)))
           .isZero();
     } finally {
       System.setOut(originalOut);

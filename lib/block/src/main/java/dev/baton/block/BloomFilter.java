@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
 import java.util.function.IntFunction;
 
 /**
  * A Bloom filter of 16 bits per entry, in which an entry's XXH3 sets five bits of one word. It is
- * stored as pages of equal size, so that a lookup reads and verifies only one.
+ * stored as pages of equal size, so that a lookup reads and verifies only one. An ID in mixed case
+ * is also added in lower case.
  */
 final class BloomFilter {
   /** A smaller dictionary is searched as fast as a filter is read. */
@@ -42,11 +45,31 @@ final class BloomFilter {
     for (int run = 0, index = 0; index < lengths.size; run++) {
       int length = (int) lengths.values[run];
       for (int end = index + lengths.getRunLength(run); index < end; index++, offset += length) {
-        long hash = HASHER.hashBytesToLong(entries.bytes, offset, length);
-        int wordOffset = selectWord(hash, wordCount) * Long.BYTES;
-        Bytes.setLong(filter, wordOffset, Bytes.getLong(filter, wordOffset) | selectBits(hash));
+        addHash(HASHER.hashBytesToLong(entries.bytes, offset, length), filter, wordCount);
+        if (isMixedCaseId(entries.bytes, offset, length)) {
+          String id = new String(entries.bytes, offset, length, UTF_8).toLowerCase(Locale.ROOT);
+          addHash(HASHER.hashBytesToLong(id.getBytes(UTF_8)), filter, wordCount);
+        }
       }
     }
+  }
+
+  private static void addHash(long hash, byte[] filter, int wordCount) {
+    int wordOffset = selectWord(hash, wordCount) * Long.BYTES;
+    Bytes.setLong(filter, wordOffset, Bytes.getLong(filter, wordOffset) | selectBits(hash));
+  }
+
+  private static boolean isMixedCaseId(byte[] text, int offset, int length) {
+    boolean hasLowerCase = false;
+    boolean hasUpperCase = false;
+    for (int index = offset; index < offset + length; index++) {
+      if (!HexFormat.isHexDigit(text[index]) && "-xX".indexOf(text[index]) < 0) {
+        return false;
+      }
+      hasLowerCase |= Character.isLowerCase(text[index]);
+      hasUpperCase |= Character.isUpperCase(text[index]);
+    }
+    return hasLowerCase && hasUpperCase;
   }
 
   static boolean mightContain(int entryCount, IntFunction<ByteReader> readPage, byte[] entry) {

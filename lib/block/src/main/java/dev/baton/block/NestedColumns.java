@@ -10,14 +10,17 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Extracts one field from the values that contain or imply it, into the columns of a temporary
- * block. Readers then treat it like a stored field. A row's top-level value takes precedence, and
- * then the object with the longest name.
+ * block. Readers then treat it like a stored field. A row's top-level value other than null takes
+ * precedence, and then the object with the longest name.
  */
 final class NestedColumns {
+  private static final String NULL_TEXT = "null";
+
   /** Has a key for each type that occurs. The tables of types without a dictionary stay empty. */
   private final Map<ValueType, WordTable> dictionariesByType = new EnumMap<>(ValueType.class);
 
@@ -42,22 +45,36 @@ final class NestedColumns {
    */
   static List<Column> resolveField(
       byte[] name, int rowCount, List<Column> stored, List<Column> parents, Runnable onLarge) {
-    long maxTextBytes = parents.stream().mapToLong(Column::getDictionaryBytes).sum();
+    long maxTextBytes =
+        Stream.concat(
+                parents.stream(), stored.stream().filter(column -> column.type() == ValueType.JSON))
+            .mapToLong(Column::getDictionaryBytes)
+            .sum();
     try (ExtractionMemory memory = new ExtractionMemory(rowCount, maxTextBytes, onLarge)) {
       return new NestedColumns(name, rowCount, memory).collectColumns(stored, parents);
     }
   }
 
   private List<Column> collectColumns(List<Column> stored, List<Column> parents) {
+    BitSet nullRows = new BitSet();
     for (Column column : stored) {
-      for (int row : column.readRows()) {
-        resolvedRows.set(row);
+      Arrays.stream(column.readRows()).forEach(resolvedRows::set);
+      if (column.type() == ValueType.JSON) {
+        markNullRows(column, nullRows);
       }
     }
+    resolvedRows.andNot(nullRows);
     parents.stream()
         .sorted(Comparator.comparingInt(parent -> -parent.nameLength))
-        .forEachOrdered(this::extractMembers);
-    List<Column> all = new ArrayList<>(stored);
+        .forEachOrdered(parent -> extractMembers(parent, createExtractor(parent)));
+    List<Column> all = new ArrayList<>();
+    for (Column column : stored) {
+      if (column.type() == ValueType.JSON && resolvedRows.intersects(nullRows)) {
+        copyNonNullValues(column);
+      } else {
+        all.add(column);
+      }
+    }
     all.addAll(buildColumns());
     return List.copyOf(all);
   }
@@ -73,9 +90,33 @@ final class NestedColumns {
     return code -> members.findMember(code, path);
   }
 
+  private static void markNullRows(Column column, BitSet nullRows) {
+    int nullCode = column.readDictionary().findCode(NULL_TEXT.getBytes(UTF_8), 0);
+    int[] rows = column.readRows();
+    int[] codes = column.readCodes();
+    for (int i = 0; i < rows.length; i++) {
+      nullRows.set(rows[i], codes[i] == nullCode);
+    }
+  }
+
+  /** Replaces {@code column}, because no two columns of a field may have the same row. */
+  private void copyNonNullValues(Column column) {
+    Arrays.stream(column.readRows())
+        .filter(row -> typesByRow[row] == null)
+        .forEach(resolvedRows::clear);
+    StringDictionary texts = column.readDictionary();
+    extractMembers(
+        column,
+        code -> {
+          String text = texts.getString(code);
+          return text.equals(NULL_TEXT)
+              ? null
+              : new JsonMembers.Member(ValueType.JSON, 0, text.getBytes(UTF_8));
+        });
+  }
+
   /** Parses each dictionary entry at most once. */
-  private void extractMembers(Column parent) {
-    IntFunction<JsonMembers.@Nullable Member> extractor = createExtractor(parent);
+  private void extractMembers(Column parent, IntFunction<JsonMembers.@Nullable Member> extractor) {
     int[] rows = parent.readRows();
     int[] codes = parent.readCodes();
     BitSet parsedCodes = new BitSet();

@@ -66,6 +66,11 @@ public final class StringDictionary {
     return form.computeTextLength(getStoredLength(code));
   }
 
+  /** Returns true only if all entries are identifiers in lower case. */
+  public boolean isPacked() {
+    return form != TextForm.PLAIN;
+  }
+
   TextForm form() {
     return form;
   }

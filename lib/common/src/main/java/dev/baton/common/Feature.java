@@ -57,6 +57,8 @@ public enum Feature {
   DELETION_VERSIONS(3),
   /** A scan reports which deletions it has applied. */
   SCAN_DELETION_VERSIONS(4),
+  /** A listing of datasets has times outside the range of the time column. */
+  EXACT_DATASET_TIMES(4),
   SHARED_QUOTAS(3),
   WIDE_CASE_FOLDING(3),
   RULE_GAPS(3),

@@ -1,5 +1,7 @@
 package dev.baton.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class Numbers {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40})([eE][+-]?\\d{1,3})?");
+
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
 
   private Numbers() {}
 
@@ -58,6 +62,26 @@ public final class Numbers {
     return value instanceof Double && text.contains("E")
         ? new BigDecimal(text).stripTrailingZeros().toPlainString()
         : text;
+  }
+
+  /**
+   * Compares two numbers or decimal texts whose normalized values are equal. They differ only if
+   * one is an integer above 64 bits.
+   */
+  static int compareUnrounded(Object left, Object right) {
+    return toUnrounded(left).compareTo(toUnrounded(right));
+  }
+
+  private static BigDecimal toUnrounded(Object value) {
+    String text = value.toString();
+    if (INTEGER.matcher(text).matches()) {
+      return new BigDecimal(text);
+    }
+    Number number =
+        value instanceof Number given ? normalize(given) : requireNonNull(parseNumber(text));
+    return number instanceof Long integer
+        ? BigDecimal.valueOf(integer)
+        : new BigDecimal(Math.clamp(number.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE));
   }
 
   private static int compareMixed(long integer, double real) {

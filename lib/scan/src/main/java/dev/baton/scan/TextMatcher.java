@@ -15,6 +15,11 @@ interface TextMatcher {
 
   boolean matchesText(String text);
 
+  /** Returns false only if no value of the string {@code column} matches. Reads no dictionary. */
+  default boolean mightMatch(Column column) {
+    return true;
+  }
+
   /**
    * Returns 1, 0 or {@link #UNKNOWN_VERDICT} for each entry, of which at most {@code valueCount}
    * will be needed.
@@ -37,7 +42,12 @@ interface TextMatcher {
     private static final int MAX_LOOKUP_COUNT = 12;
 
     Membership(Set<String> texts) {
-      this(texts, texts.stream().map(text -> text.getBytes(UTF_8)).toList());
+      this(
+          texts,
+          texts.stream()
+              .filter(UTF_8.newEncoder()::canEncode)
+              .map(text -> text.getBytes(UTF_8))
+              .toList());
     }
 
     @Override
@@ -45,7 +55,8 @@ interface TextMatcher {
       return texts.contains(text);
     }
 
-    boolean mightMatch(Column column) {
+    @Override
+    public boolean mightMatch(Column column) {
       return texts.size() > MAX_LOOKUP_COUNT
           || encodedTexts.stream().anyMatch(column::mightContain);
     }

@@ -123,33 +123,43 @@ record ValueMatcher(
     Set<Number> numbers = new HashSet<>();
     for (Object operand : operands) {
       String text = Numbers.formatValue(operand);
-      texts.addAll(IdNotations.listNotations(field, text));
+      texts.add(text);
       if (operand instanceof Number number
           && !(operand instanceof BigInteger)
           && !IdNotations.isHexId(field, text)) {
         numbers.add(Numbers.normalize(number));
       }
     }
+    TextMatcher matcher =
+        texts.stream().anyMatch(text -> IdNotations.isHexId(field, text))
+            ? new IdNotations(field, texts)
+            : new TextMatcher.Membership(texts);
     return numbers.isEmpty()
-        ? new TextMatcher.Membership(texts)
-        : text -> texts.contains(text) || numbers.contains(Numbers.parseNumber(text));
+        ? matcher
+        : text -> matcher.matchesText(text) || numbers.contains(Numbers.parseNumber(text));
   }
 
   private static ValueMatcher ofInequality(FilterOperator op, Object operand) {
     Number bound = convertToNumber(operand);
     NumberRange range = NumberRange.NONE;
     if (bound != null) {
+      // The bound differs from an operand that it has rounded.
+      boolean isInclusive = op.acceptsOrder(Numbers.compareUnrounded(bound, operand));
       range =
           op.acceptsOrder(1)
-              ? NumberRange.above(bound, op.acceptsOrder(0))
-              : NumberRange.below(bound, op.acceptsOrder(0));
+              ? NumberRange.above(bound, isInclusive)
+              : NumberRange.below(bound, isInclusive);
     }
     byte[] utf8 = operand.toString().getBytes(UTF_8);
     TextMatcher.Inequality textMatcher =
         operand instanceof Number number
             ? text -> {
               Number value = Numbers.parseNumber(text);
-              return value != null && op.acceptsOrder(Numbers.compare(value, number));
+              if (value == null) {
+                return false;
+              }
+              int order = Numbers.compare(value, number);
+              return op.acceptsOrder(order == 0 ? Numbers.compareUnrounded(text, number) : order);
             }
             : text -> op.acceptsOrder(Arrays.compareUnsigned(text.getBytes(UTF_8), utf8));
     return new ValueMatcher(range, null, textMatcher);
@@ -175,9 +185,7 @@ record ValueMatcher(
       case DOUBLE ->
           !(column.maxDouble() < numberRange.minDouble()
               || column.minDouble() > numberRange.maxDouble());
-      case STRING ->
-          !(textMatcher instanceof TextMatcher.Membership membership)
-              || membership.mightMatch(column);
+      case STRING -> textMatcher.mightMatch(column);
       case BOOLEAN, JSON -> true;
     };
   }

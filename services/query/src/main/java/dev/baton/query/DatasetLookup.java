@@ -26,10 +26,10 @@ record DatasetLookup(QueryRunner runner) {
             List.copyOf(request.endSequences().keySet()),
             new Consistency(minimums, true, null),
             new ShardOperation.Search(
-                EventScope.matchingAll(request.dataset(), TimeRange.ALL), 1, false));
+                EventScope.matchingAll(request.dataset(), TimeRange.ALL), 0, false));
     return CompletableFuture.supplyAsync(
             () -> runner.runInternalQuery(query, StorageMethods.DATASET_TIMEOUT_MS),
             Thread::startVirtualThread)
-        .thenApply(answer -> !Json.parse(answer, JsonNode.class).required("events").isEmpty());
+        .thenApply(answer -> Json.parse(answer, JsonNode.class).required("truncated").asBoolean());
   }
 }

@@ -37,7 +37,7 @@ final class ExtendedQueries {
     } else if (operation instanceof ShardOperation.FieldListing listing) {
       scope = EventScope.matchingAll(listing.dataset(), listing.range());
     } else {
-      return operation;
+      return applyFeatures(operation, features);
     }
     for (Filter filter : operation.listFilters()) {
       if (filter.isExtended()) {
@@ -75,6 +75,10 @@ final class ExtendedQueries {
   }
 
   private static ShardOperation applyFeatures(ShardOperation operation, FeatureGate features) {
+    if (operation instanceof ShardOperation.DatasetListing listing
+        && features.isEnabled(Feature.EXACT_DATASET_TIMES)) {
+      return new ShardOperation.DatasetListing(listing.range(), true);
+    }
     return operation instanceof ShardOperation.Aggregation aggregation
         ? new ShardOperation.Aggregation(
             aggregation.scope(),

@@ -43,7 +43,7 @@ final class RelationalFields {
             TimeRange.ALL,
             ShardOperation.NameCheck.listExistenceFilters(column),
             FilterCombination.OR);
-    byte[] answer = runSearch.apply(new ShardOperation.Search(scope, 1, false));
-    return !Json.parse(answer, JsonNode.class).required("events").isEmpty();
+    byte[] answer = runSearch.apply(new ShardOperation.Search(scope, 0, false));
+    return Json.parse(answer, JsonNode.class).required("truncated").asBoolean();
   }
 }

@@ -77,7 +77,7 @@ public final class RuleTrial {
             TimeRange.resolveFields(FIELD_RANGE_SECONDS, null, null, System.currentTimeMillis()));
     ShardOperation check =
         ExtendedQueries.addNameCheck(
-            new ShardOperation.Search(scope, 1, false),
+            new ShardOperation.Search(scope, 0, false),
             scope,
             columns,
             textColumns,

@@ -111,6 +111,23 @@ final class TwoPassAggregationTest {
     assertThat(duringDeletion.toString()).doesNotContain("deleted");
   }
 
+  @Test
+  void namedCountTakesTwoPassesUnlessItHasFilters() {
+    appendEvents(generateEvents());
+    List<ShardOperation> operations = new CopyOnWriteArrayList<>();
+    cluster.passListener = operations::add;
+    String spec =
+        "{'breakdowns': ['user', 'zone'], 'calculations': [{'op': 'COUNT', 'name': 'n', 'filters': [%s]}, {'op': 'P99', 'column': 'duration'}], 'limit': 1, 'start_time': 0, 'end_time': 100}";
+
+    JsonNode filtered =
+        cluster.runQuery("api", spec.formatted("{'column': 'duration', 'op': 'exists'}"));
+    assertThat(operations).noneMatch(ShardOperation::countsGroups);
+
+    assertThat(cluster.runQuery("api", spec.formatted("")).get("results"))
+        .isEqualTo(filtered.get("results"));
+    assertThat(operations).anyMatch(ShardOperation::countsGroups);
+  }
+
   /** Small or mostly negative values make the bounds too loose, so that one pass must follow. */
   @ParameterizedTest
   @CsvSource({

@@ -9,10 +9,7 @@ import dev.baton.block.Block;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
-import dev.baton.scan.DatasetFilter;
-import dev.baton.scan.FilterCombination;
 import dev.baton.scan.MemoryMeter;
-import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.Warning;
 import dev.baton.scan.metric.CounterFormat;
@@ -40,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CalculationState {
   private final List<Calculation> calculations;
-  private final @Nullable RowFilter filter;
+  private final CalculationFilters filters;
   private final Accumulator accumulator;
   private final @Nullable CumulativeSeries<?> series;
   private final MetricMode mode;
@@ -59,6 +56,15 @@ public final class CalculationState {
    * @param mode a data point that it does not handle causes a {@link DerivedMetricException}
    */
   public CalculationState(List<Calculation> calculations, MetricMode mode, MemoryMeter memory) {
+    this(calculations, new CalculationFilters(), mode, memory);
+  }
+
+  /** Creates a state that shares {@code filters} with others. */
+  public CalculationState(
+      List<Calculation> calculations,
+      CalculationFilters filters,
+      MetricMode mode,
+      MemoryMeter memory) {
     Calculation shared = getSharedCalculation(calculations.getFirst(), mode);
     String field = Objects.requireNonNullElse(shared.column(), "");
     this.calculations = calculations;
@@ -66,13 +72,7 @@ public final class CalculationState {
     this.warnings = new MetricWarnings(field);
     this.levels = new LastValues(memory);
     this.memory = memory;
-    this.filter =
-        shared.filters() == null
-            ? null
-            : RowFilter.compile(
-                DatasetFilter.of(DatasetFilter.ALL_DATASETS),
-                shared.filters(),
-                Objects.requireNonNullElse(shared.filterCombination(), FilterCombination.AND));
+    this.filters = filters;
     this.accumulator =
         switch (shared.op()) {
           case COUNT -> new CountAccumulator();
@@ -257,10 +257,11 @@ public final class CalculationState {
   }
 
   private WeightedRows applyFilter(WeightedRows all) {
-    RowFilter condition = filter;
-    return condition == null
+    Calculation calculation = calculations.getFirst();
+    return calculation.filters() == null
         ? all
-        : all.selectSubset(subset -> condition.retainRows(all.block(), subset));
+        : all.selectSubset(
+            subset -> filters.getFilter(calculation).retainRows(all.block(), subset));
   }
 
   /** Adds rows that are not points of this metric, and so may lack the field. */

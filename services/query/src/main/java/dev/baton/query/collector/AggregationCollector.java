@@ -43,7 +43,7 @@ final class AggregationCollector implements Collector {
     this.memory = memory;
     this.scope = scope;
     this.aggregation = aggregation;
-    this.table = new GroupTable(aggregation.grouping(), scope.range(), false, memory);
+    this.table = scope.createTable(aggregation.grouping(), false, memory);
   }
 
   @Override
@@ -81,7 +81,7 @@ final class AggregationCollector implements Collector {
     Ranking ranking = aggregation.ranking();
     return byteCount > MIN_TWO_PASS_BYTES
         && !aggregation.isSinglePass()
-        && ranking.hasAdditiveOrder()
+        && ranking.hasAdditiveOrder(aggregation.grouping())
         && groupCount > 2 * ranking.limit()
         && (byteCount > MAX_SINGLE_PASS_BYTES || cellCount * SCANNED_ROWS_PER_CELL > rowCount);
   }

@@ -53,7 +53,7 @@ final class CandidateCollector implements Collector {
         candidates.coverage().stream()
             .collect(Collectors.toMap(Coverage::partition, Coverage::sequence));
     this.hasher = new GroupHasher(candidates.aggregation().grouping().breakdowns());
-    this.table = new GroupTable(candidates.aggregation().grouping(), scope.range(), false, memory);
+    this.table = scope.createTable(candidates.aggregation().grouping(), false, memory);
     for (long hash : candidates.groupHashes()) {
       hashPrefixes[getPrefix(hash)] = true;
     }

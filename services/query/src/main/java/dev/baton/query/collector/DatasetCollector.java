@@ -12,22 +12,31 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The datasets of an environment. Of a name's spellings it reports the one that sorts last, which
  * prefers lower case.
  */
 final class DatasetCollector implements Collector {
-  private record Summary(String name, long eventCount, long lastTimeNs) {
+  /** {@code exactTime} is present only if {@code lastTimeNs} is clamped. */
+  private record Summary(
+      String name, long eventCount, long lastTimeNs, @Nullable String exactTime) {
+    Instant getLastTime() {
+      return exactTime == null ? Instant.EPOCH.plusNanos(lastTimeNs) : Instant.parse(exactTime);
+    }
+
     Summary merge(Summary other) {
+      Summary later = getLastTime().isAfter(other.getLastTime()) ? this : other;
       return new Summary(
           name.compareTo(other.name) > 0 ? name : other.name,
           eventCount + other.eventCount,
-          Math.max(lastTimeNs, other.lastTimeNs));
+          later.lastTimeNs,
+          later.exactTime);
     }
   }
 
@@ -35,10 +44,12 @@ final class DatasetCollector implements Collector {
 
   private final Map<String, Summary> datasets = new TreeMap<>();
   private final ScopeFilter scope;
+  private final boolean usesExactTimes;
 
   private final MemoryMeter memory;
 
-  DatasetCollector(ScopeFilter scope, MemoryMeter memory) {
+  DatasetCollector(ScopeFilter scope, boolean usesExactTimes, MemoryMeter memory) {
+    this.usesExactTimes = usesExactTimes;
     this.memory = memory;
     this.scope = scope;
   }
@@ -49,18 +60,29 @@ final class DatasetCollector implements Collector {
     scope.selectRows(block, rows);
     StringDictionary names = block.datasetColumn().readDictionary();
     int[] codes = block.datasetColumn().readCodes();
+    ExactTimes times = new ExactTimes(block, rows);
     long[] timesNs = rows.readValues(block.timeColumn()).longs();
     long[] counts = new long[names.size()];
-    long[] lastTimesNs = new long[names.size()];
-    Arrays.fill(lastTimesNs, Long.MIN_VALUE);
+    IntFunction<Instant> getTime = position -> times.getTime(position, timesNs[position]);
+    int[] lastPositions = new int[names.size()];
     for (int position = 0; position < rows.size(); position++) {
       int code = codes[rows.getRow(position)];
-      counts[code]++;
-      lastTimesNs[code] = Math.max(lastTimesNs[code], timesNs[position]);
+      int last = lastPositions[code];
+      if (counts[code]++ == 0
+          || timesNs[position] > timesNs[last]
+          || (ExactTimes.isClamped(timesNs[position])
+              && getTime.apply(position).isAfter(getTime.apply(last)))) {
+        lastPositions[code] = position;
+      }
     }
     for (int code = 0; code < counts.length; code++) {
       if (counts[code] > 0) {
-        addSummary(new Summary(names.getString(code), counts[code], lastTimesNs[code]));
+        long timeNs = timesNs[lastPositions[code]];
+        String exactTime =
+            usesExactTimes && ExactTimes.isClamped(timeNs)
+                ? getTime.apply(lastPositions[code]).toString()
+                : null;
+        addSummary(new Summary(names.getString(code), counts[code], timeNs, exactTime));
       }
     }
     return true;
@@ -87,10 +109,7 @@ final class DatasetCollector implements Collector {
         "datasets",
         datasets.values().stream()
             .map(summary ->
-                new Dataset(
-                    summary.name(),
-                    summary.eventCount(),
-                    Instant.EPOCH.plusNanos(summary.lastTimeNs()).toString()))
+                new Dataset(summary.name(), summary.eventCount(), summary.getLastTime().toString()))
             .iterator());
   }
 

@@ -1,6 +1,8 @@
 package dev.baton.query.collector;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.baton.block.EventJsonWriter;
 import dev.baton.common.Json;
 import dev.baton.log.Position;
@@ -10,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 
 /** Renders rows of one stored block as event objects. */
@@ -40,6 +43,16 @@ final class EventRenderer {
       throw new UncheckedIOException(e);
     }
     return event.toByteArray();
+  }
+
+  /** Returns the time of a rendered event, which precedes its data. */
+  static Instant parseTime(byte[] event) {
+    try (JsonParser json = Json.MAPPER.createParser(event)) {
+      while (json.nextValue() != JsonToken.VALUE_STRING || !json.currentName().equals("time")) {}
+      return Instant.parse(json.getText());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Writes the field {@code events} without parsing them. {@code json} must write to a stream. */

@@ -46,7 +46,7 @@ final class MetricCollector implements Collector {
         scope.withRange(new TimeRange(scanRange.startSeconds(), scope.range().startSeconds()));
     this.unfilteredScope =
         ScopeFilter.compile(EventScope.matchingAll(aggregation.scope().dataset(), scanRange));
-    this.table = new GroupTable(grouping, scope.range(), true, memory);
+    this.table = scope.createTable(grouping, true, memory);
     this.starts =
         new SeriesStarts(
             scope.range().startSeconds(),

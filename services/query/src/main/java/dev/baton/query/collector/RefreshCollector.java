@@ -127,9 +127,7 @@ final class RefreshCollector implements Collector {
       TaskMemory tableMemory = new TaskMemory(memory);
       openSegment =
           new OpenSegment(
-              partition,
-              new GroupTable(bucketGrouping, scope.range(), false, tableMemory),
-              tableMemory);
+              partition, scope.createTable(bucketGrouping, false, tableMemory), tableMemory);
     }
     return openSegment.table();
   }

@@ -61,7 +61,8 @@ public record ScanPlan(
           ofScope(
               EventScope.matchingAll(DatasetFilter.ALL_DATASETS, listing.range()),
               BlockOrder.ANY,
-              DatasetCollector::new);
+              (scope, memory) ->
+                  new DatasetCollector(scope, listing.usesExactTimes() != null, memory));
       case ShardOperation.FieldListing listing ->
           ofScope(
               EventScope.matchingAll(listing.dataset(), listing.range()),

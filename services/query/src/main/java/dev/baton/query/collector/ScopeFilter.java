@@ -1,33 +1,49 @@
 package dev.baton.query.collector;
 
 import dev.baton.block.Block;
+import dev.baton.query.grouping.GroupTable;
 import dev.baton.query.spec.EventScope;
+import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.DatasetFilter;
+import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.aggregate.CalculationFilters;
 import java.util.concurrent.TimeUnit;
 
-/** An {@link EventScope}, compiled. Immutable. */
-record ScopeFilter(long minTimeNs, long maxTimeNs, TimeRange range, RowFilter filter) {
+/** An {@link EventScope}, compiled, and the filters of its request's calculations. Thread-safe. */
+record ScopeFilter(
+    long minTimeNs,
+    long maxTimeNs,
+    TimeRange range,
+    RowFilter filter,
+    CalculationFilters calculationFilters) {
   static ScopeFilter compile(EventScope scope) {
     return of(
         scope.range(),
-        RowFilter.compile(DatasetFilter.of(scope.dataset()), scope.filters(), scope.combination()));
+        RowFilter.compile(DatasetFilter.of(scope.dataset()), scope.filters(), scope.combination()),
+        new CalculationFilters());
   }
 
-  private static ScopeFilter of(TimeRange range, RowFilter filter) {
+  private static ScopeFilter of(
+      TimeRange range, RowFilter filter, CalculationFilters calculationFilters) {
     // The conversions saturate, as does the time column.
     long endNs = TimeUnit.SECONDS.toNanos(range.endSeconds());
     return new ScopeFilter(
         TimeUnit.SECONDS.toNanos(range.startSeconds()),
         endNs == Long.MAX_VALUE || endNs == Long.MIN_VALUE ? endNs : endNs - 1,
         range,
-        filter);
+        filter,
+        calculationFilters);
   }
 
   ScopeFilter withRange(TimeRange otherRange) {
-    return of(otherRange, filter);
+    return of(otherRange, filter, calculationFilters);
+  }
+
+  GroupTable createTable(Grouping grouping, boolean isMetricPass, MemoryMeter memory) {
+    return new GroupTable(grouping, calculationFilters, range, isMetricPass, memory);
   }
 
   void selectRows(Block block, RowSelection rows) {

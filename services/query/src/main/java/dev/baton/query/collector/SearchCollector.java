@@ -13,6 +13,7 @@ import dev.baton.scan.RowSelection;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,11 @@ final class SearchCollector implements Collector {
 
   private static final long MAX_EVENT_BYTES = 32 << 20;
 
-  private record Candidate(long timeNs, int partition, StoredBlock stored, int row) {}
+  private record Candidate(long timeNs, Instant time, int partition, StoredBlock stored, int row) {}
 
   private record SortKey(long timeNs, int partition, long sequence) {}
+
+  private record TimedKey(Instant time, SortKey key) {}
 
   private static final Comparator<Candidate> BLOCK_ORDER =
       Comparator.comparingInt(Candidate::partition)
@@ -45,14 +48,14 @@ final class SearchCollector implements Collector {
   private final boolean isOldestFirst;
   private final PriorityQueue<Candidate> candidates =
       new PriorityQueue<>(
-          Comparator.comparingLong(Candidate::timeNs)
+          Comparator.comparing(Candidate::time)
               .thenComparing(BLOCK_ORDER)
               .thenComparingInt(Candidate::row));
-  private final NavigableMap<SortKey, byte[]> events =
+  private final NavigableMap<TimedKey, byte[]> events =
       new TreeMap<>(
-          Comparator.comparingLong(SortKey::timeNs)
-              .thenComparingInt(SortKey::partition)
-              .thenComparingLong(SortKey::sequence));
+          Comparator.comparing(TimedKey::time)
+              .thenComparingInt(timed -> timed.key().partition())
+              .thenComparingLong(timed -> timed.key().sequence()));
   private long byteCount;
 
   SearchCollector(ScopeFilter scope, int limit, boolean isOldestFirst, MemoryMeter memory) {
@@ -69,11 +72,19 @@ final class SearchCollector implements Collector {
     }
     Block block = stored.openBlock();
     scope.selectRows(block, rows);
+    ExactTimes times = new ExactTimes(block, rows);
     long[] timesNs = rows.readValues(block.timeColumn()).longs();
     for (int position = rows.size() - 1; position >= 0; position--) {
       if (!isTooOld(timesNs[position])) {
         memory.addBytes(candidates.size() > limit ? 0 : CANDIDATE_BYTES);
-        candidates.add(new Candidate(timesNs[position], partition, stored, rows.getRow(position)));
+        int row = rows.getRow(position);
+        candidates.add(
+            new Candidate(
+                timesNs[position],
+                times.getTime(position, timesNs[position]),
+                partition,
+                stored,
+                row));
         if (candidates.size() > limit + 1) {
           candidates.remove();
         }
@@ -109,8 +120,8 @@ final class SearchCollector implements Collector {
 
   @Override
   public void writePartial(OutputStream output) throws IOException {
-    for (Map.Entry<SortKey, byte[]> event : events.entrySet()) {
-      Frames.writeFrame(output, Json.toBytes(event.getKey()));
+    for (Map.Entry<TimedKey, byte[]> event : events.entrySet()) {
+      Frames.writeFrame(output, Json.toBytes(event.getKey().key()));
       Frames.writeFrame(output, event.getValue());
     }
   }
@@ -139,7 +150,11 @@ final class SearchCollector implements Collector {
 
   private void addEvent(SortKey key, byte[] event) {
     long previousByteCount = byteCount;
-    events.put(key, event);
+    Instant time =
+        ExactTimes.isClamped(key.timeNs())
+            ? EventRenderer.parseTime(event)
+            : Instant.EPOCH.plusNanos(key.timeNs());
+    events.put(new TimedKey(time, key), event);
     byteCount += event.length;
     if (events.size() > limit + 1) {
       byteCount -= events.pollFirstEntry().getValue().length;

@@ -7,6 +7,7 @@ import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Formula;
 import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.aggregate.CalculationFilters;
 import dev.baton.scan.aggregate.CalculationState;
 import dev.baton.scan.aggregate.StateEncoding;
 import dev.baton.scan.metric.MetricMode;
@@ -38,7 +39,11 @@ final class AccumulatorSet {
 
   /** {@code cellSeconds} gives the length of the time that a cell covers. */
   AccumulatorSet(
-      Grouping grouping, MetricMode mode, IntToLongFunction cellSeconds, MemoryMeter memory) {
+      Grouping grouping,
+      CalculationFilters filters,
+      MetricMode mode,
+      IntToLongFunction cellSeconds,
+      MemoryMeter memory) {
     this.grouping = grouping;
     this.cellSeconds = cellSeconds;
     this.memory = memory;
@@ -50,7 +55,7 @@ final class AccumulatorSet {
                     LinkedHashMap::new,
                     Collectors.toList()));
     for (List<Calculation> calculations : sharing.values()) {
-      states.add(new CalculationState(calculations, mode, memory));
+      states.add(new CalculationState(calculations, filters, mode, memory));
       calculations.forEach(
           calculation -> statesByKey.put(calculation.toString(), states.getLast()));
     }

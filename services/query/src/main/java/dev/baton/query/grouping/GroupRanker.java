@@ -66,7 +66,7 @@ final class GroupRanker {
     if (breakdown < 0) {
       return totals.bindResult(order.toResultKey());
     }
-    return group -> table.getBreakdownValue(group, breakdown);
+    return group -> table.viewBreakdownValue(group, breakdown);
   }
 
   private RankedGroup readSortValues(int group) {
@@ -89,24 +89,29 @@ final class GroupRanker {
     for (int index = 0; order == 0 && index < table.grouping().breakdowns().size(); index++) {
       order =
           compareValues(
-              table.getBreakdownValue(first.group(), index),
-              table.getBreakdownValue(second.group(), index),
+              table.viewBreakdownValue(first.group(), index),
+              table.viewBreakdownValue(second.group(), index),
               Order.Direction.ASCENDING);
     }
     return order;
   }
 
-  private static int compareValues(
+  private int compareValues(
       @Nullable Object left, @Nullable Object right, Order.Direction direction) {
     if (left == null || right == null) {
       return Boolean.compare(left == null, right == null);
     }
     int order = Integer.compare(getTypeRank(left), getTypeRank(right));
-    if (order == 0) {
+    if (order == 0 && !left.equals(right)) {
       order =
-          left instanceof Number number
-              ? Numbers.compare(number, (Number) right)
-              : left.toString().compareTo(right.toString());
+          switch (left) {
+            case Number number -> Numbers.compare(number, (Number) right);
+            case KeyType.TextView text -> {
+              table.memory().checkCancellation();
+              yield text.compareText((KeyType.TextView) right);
+            }
+            default -> Boolean.compare((Boolean) left, (Boolean) right);
+          };
     }
     return direction == Order.Direction.ASCENDING ? order : -order;
   }
@@ -115,8 +120,7 @@ final class GroupRanker {
     return switch (value) {
       case Boolean _ -> 0;
       case Number _ -> 1;
-      case String _ -> 2;
-      default -> 3;
+      default -> 2;
     };
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.aggregate.CalculationFilters;
 import dev.baton.scan.aggregate.CalculationState;
 import dev.baton.scan.metric.MetricMode;
 import dev.baton.scan.metric.SeriesStarts;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupTable {
   private final Grouping grouping;
+  private final CalculationFilters filters;
   private final List<byte[]> fields;
   private final List<KeyIndex> levels;
   private final AccumulatorSet cells;
@@ -37,7 +39,13 @@ public final class GroupTable {
   /** One cell that takes the expired buckets, because only decoding finds the end of a state. */
   private @Nullable AccumulatorSet droppedCells;
 
-  public GroupTable(Grouping grouping, TimeRange range, boolean isMetricPass, MemoryMeter memory) {
+  public GroupTable(
+      Grouping grouping,
+      CalculationFilters filters,
+      TimeRange range,
+      boolean isMetricPass,
+      MemoryMeter memory) {
+    this.filters = filters;
     this.range = range;
     this.mode = grouping.selectMetricMode(isMetricPass);
     this.memory = memory;
@@ -48,7 +56,7 @@ public final class GroupTable {
         Stream.generate(() -> new KeyIndex(memory))
             .limit(fields.size() + (hasSeries() ? 1L : 0L))
             .toList();
-    this.cells = new AccumulatorSet(grouping, mode, this::countCellSeconds, memory);
+    this.cells = new AccumulatorSet(grouping, filters, mode, this::countCellSeconds, memory);
   }
 
   public void addRows(Block block, RowSelection rows) {
@@ -126,7 +134,7 @@ public final class GroupTable {
 
   private AccumulatorSet getDroppedCells() {
     if (droppedCells == null) {
-      droppedCells = new AccumulatorSet(grouping, mode, _ -> 0, memory);
+      droppedCells = new AccumulatorSet(grouping, filters, mode, _ -> 0, memory);
     }
     return droppedCells;
   }
@@ -157,11 +165,20 @@ public final class GroupTable {
   }
 
   @Nullable Object getBreakdownValue(int group, int breakdown) {
+    return levels.get(breakdown).keys().getValue(findKey(group, breakdown));
+  }
+
+  /** Copies no text, because many groups may share one long value. */
+  @Nullable Object viewBreakdownValue(int group, int breakdown) {
+    return levels.get(breakdown).keys().viewValue(findKey(group, breakdown));
+  }
+
+  private int findKey(int group, int breakdown) {
     int id = group;
     for (int level = fields.size() - 1; level > breakdown; level--) {
       id = levels.get(level).keys().getParent(id);
     }
-    return levels.get(breakdown).keys().getValue(id);
+    return id;
   }
 
   /** After the last merge, returns the state of each group over all time buckets. */
@@ -174,7 +191,8 @@ public final class GroupTable {
   }
 
   private AccumulatorSet mergeTimeBuckets() {
-    AccumulatorSet totals = new AccumulatorSet(grouping, mode, _ -> range.countSeconds(), memory);
+    AccumulatorSet totals =
+        new AccumulatorSet(grouping, filters, mode, _ -> range.countSeconds(), memory);
     memory.addBytes((long) Integer.BYTES * getTimeBuckets().size());
     totals.reserveCells(groupCount());
     int[] groups =

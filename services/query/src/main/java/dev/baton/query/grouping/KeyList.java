@@ -57,6 +57,12 @@ final class KeyList {
         .decodeValue(bytes, start, offsets[index + 1] - start);
   }
 
+  @Nullable Object viewValue(int index) {
+    int start = offsets[index] + VALUE_OFFSET;
+    return KeyType.fromCode(bytes[offsets[index] + TYPE_OFFSET])
+        .viewValue(bytes, start, offsets[index + 1] - start);
+  }
+
   int hashKey(int index) {
     return HASHER.hashBytesToInt(bytes, offsets[index], getLength(index));
   }

@@ -107,11 +107,19 @@ public sealed interface ShardOperation {
     }
   }
 
-  /** Finds the {@code limit} newest events. */
+  /**
+   * Finds the {@code limit} newest events. With a limit of 0, {@code truncated} tells whether there
+   * is one.
+   */
   record Search(EventScope scope, int limit, boolean oldestFirst) implements ShardOperation {}
 
-  /** Lists the datasets. */
-  record DatasetListing(TimeRange range) implements ShardOperation {}
+  /** Lists the datasets. {@code usesExactTimes} is null below feature level 4. */
+  record DatasetListing(TimeRange range, @Nullable Boolean usesExactTimes)
+      implements ShardOperation {
+    public DatasetListing(TimeRange range) {
+      this(range, null);
+    }
+  }
 
   /** Lists the fields of {@code dataset}. */
   record FieldListing(String dataset, TimeRange range) implements ShardOperation {}
