@@ -37,7 +37,6 @@ public enum Feature {
   DISTRIBUTED_RULES(2),
   PARTITION_MAPS(2),
   USAGE(2),
-  DATASET_IN_BATCH_ID(2),
   BATCH_ID_REMOVAL(3),
   /** Snapshots, standbys and lookups get the end sequence of each batch ID. */
   BATCH_SEQUENCES(3),

@@ -11,6 +11,7 @@ import dev.baton.ingest.events.EventsDecoder;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.log.BatchId;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,43 +63,110 @@ class BatchIdentityTest {
     "true, span-7"
   })
   void placeholderIsNoSpanId(boolean expected, String spanId) {
-    assertThat(isSelfIdentifying(BATCH, "[{'data':{'trace.span_id':'" + spanId + "'}}]"))
+    assertThat(
+            isSelfIdentifying(
+                BATCH, "[{'data':{'duration_ms':1,'trace.span_id':'" + spanId + "'}}]"))
+        .isEqualTo(expected);
+  }
+
+  /** Each event is its span ID in JSON, and the name of its other field. */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "false, 'a1':line",
+        "false, 'a1':line 'a1':line",
+        "false, 'a1':line 'a1':other",
+        "false, 'a1':line 'a2':line 'a1':line 'a2':line",
+        "false, 'a1':duration_ms 'a1':duration_ms",
+        "true, 'a1':duration_ms",
+        "true, 'a1':line 'a1':line 'a1':duration_ms",
+        "true, 'a1':line 'a2':line",
+        "true, 7:duration_ms",
+        "true, -8234918273645519023:duration_ms",
+        "true, 18234918273645519023:duration_ms",
+        "false, 0:duration_ms",
+        "false, -1:duration_ms",
+        "false, true:duration_ms",
+        "false, null:duration_ms"
+      })
+  void spanIdIdentifiesARequestOnlyIfItIsTheEventsOwn(boolean expected, String events) {
+    // The last members of a body take the parser's general path, unless padding follows.
+    for (String padding : List.of("", " ".repeat(200))) {
+      String body = "[" + formatRecords("{'data':{'trace.span_id':%s,'%s':1}}", events) + "]";
+      assertThat(isSelfIdentifying(BATCH, body + padding)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, a", "true, a b", "true, a a b", "false, a a", "false, a b a b"})
+  void preciseTimeIdentifiesARequestUnlessItsEventsRepeat(boolean expected, String messages) {
+    String events = formatRecords("{'time':1772368245.123456,'data':{'m':'%s'}}", messages);
+    assertThat(isSelfIdentifying(BATCH, "[" + events + "]")).isEqualTo(expected);
+    String records = formatRecords("{'timeUnixNano':5000001,'eventName':'%s'}", messages);
+    assertThat(
+            isSelfIdentifying(
+                new OtlpJsonDecoder(Signal.LOGS), wrapRecords(Signal.LOGS, "", records)))
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "false, 1, 0, 5e9",
-    "false, 1, 5e9, 5e9",
-    "true, 1, 4e9, 5e9",
-    "true, 2, 0, 5e9",
-    "false, 2, 0, 0"
+    "false, 1, 0, 5e9, service.instance.id",
+    "false, 1, 5e9, 5e9, service.instance.id",
+    "true, 1, 4e9, 5e9, service.instance.id",
+    "true, 2, 0, 5e9, service.instance.id",
+    "false, 2, 0, 0, service.instance.id",
+    "true, 1, 4e9, 5e9, host.name process.pid",
+    "false, 1, 4e9, 5e9, host.name",
+    "false, 1, 4e9, 5e9, process.pid",
+    "false, 1, 4e9, 5e9, service.name",
+    "false, 1, 4001e6, 5001e6, service.name",
+    "true, 1, 4e9, 5000001e3, service.name",
+    "false, 2, 0, 5e9, service.name",
+    "false, 2, 4e9, 5e9, service.name",
+    "true, 2, 4001e6, 5e9, service.name"
   })
-  void dataPointNeedsATimeAndADeltaAnInterval(
-      boolean expected, int temporality, String startNs, String timeNs) {
+  void dataPointNeedsATimeAndASenderAndADeltaAnInterval(
+      boolean expected, int temporality, String startNs, String timeNs, String resourceKeys) {
     String request =
-        "{'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'sum':{'aggregationTemporality':%d,'dataPoints':[{'startTimeUnixNano':%s,'timeUnixNano':%s}]}}]}]}]}"
-            .formatted(temporality, startNs, timeNs);
+        "{'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[{'sum':{'aggregationTemporality':%d,'dataPoints':[{'startTimeUnixNano':%s,'timeUnixNano':%s}]}}]}]}]}"
+            .formatted(
+                formatRecords(OtlpRequests.formatAttribute("%s", "7"), resourceKeys),
+                temporality,
+                startNs,
+                timeNs);
     assertThat(isSelfIdentifying(new OtlpJsonDecoder(Signal.METRICS), request)).isEqualTo(expected);
+  }
+
+  @Test
+  void datasetHeaderDistinguishesRequestsBeforeFinalization() {
+    String body = wrapRecords(Signal.LOGS, "", "{'timeUnixNano':'5000001'}");
+    assertThat(computeId(new OtlpJsonDecoder(Signal.LOGS, "edge"), body))
+        .isNotEqualTo(computeId(new OtlpJsonDecoder(Signal.LOGS, "audit"), body));
   }
 
   @Test
   void onlyStoredEventsIdentifyARequest() {
     assertThat(
-            isSelfIdentifying(BATCH, "[{'data':{}},{'data':{'trace.span_id':'1'},'time':'noon'}]"))
+            isSelfIdentifying(
+                BATCH,
+                "[{'data':{}},{'data':{'trace.span_id':'1','duration_ms':1},'time':'noon'}]"))
         .isFalse();
-    assertThat(isSelfIdentifying(BATCH, "[{'data':{'trace.span_id':'1'}},{'time':'noon'}]"))
+    assertThat(
+            isSelfIdentifying(
+                BATCH, "[{'data':{'trace.span_id':'1','duration_ms':1}},{'time':'noon'}]"))
         .isTrue();
   }
 
   /** A resend may pass through nodes of both releases during an upgrade. */
   @Test
   void idsAreThoseThatTheFirstReleaseComputed() {
-    assertThat(computeId(BATCH, "[{'data':{'trace.span_id':'abc'}}]"))
-        .isEqualTo(new BatchId(2228632186206551592L, -8352769494847495514L));
+    assertThat(computeId(BATCH, "[{'data':{'trace.span_id':'abc','duration_ms':1}}]"))
+        .isEqualTo(new BatchId(1920855418159385307L, 7116715815784193801L));
     assertThat(
             computeId(
-                new OtlpJsonDecoder(Signal.LOGS, "edge"),
+                new OtlpJsonDecoder(Signal.LOGS),
                 "{'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}"))
         .isEqualTo(new BatchId(-6781391543125907170L, 8319376767229815103L));
     assertThat(

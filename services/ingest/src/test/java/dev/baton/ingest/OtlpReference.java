@@ -50,6 +50,11 @@ final class OtlpReference {
   private final List<JsonNode> events = new ArrayList<>();
   private Map<String, Object> sharedFields;
   private String dataset;
+  private boolean isMetric;
+
+  /** The attributes of the resource and the scope, each under its name for a hidden value. */
+  private final Map<String, KeyValue> outerAttributes = new HashMap<>();
+
   private long sharedRate;
 
   static List<JsonNode> listEvents(Message request) {
@@ -110,8 +115,36 @@ final class OtlpReference {
             "library.version",
             scope.getVersion()));
     sharedFields.putAll(convertAttributes(scope.getAttributesList()));
+    isMetric = signalType.equals("metric");
+    outerAttributes.clear();
+    addOuterAttributes("resource.", resource.getAttributesList());
+    putHiddenValues(scope.getAttributesList(), sharedFields);
+    addOuterAttributes("scope.", scope.getAttributesList());
     sharedRate =
-        findSampleRate(scope.getAttributesList(), findSampleRate(resource.getAttributesList(), 1));
+        findSampleRate(
+            scope.getAttributesList(),
+            signalType.equals("trace") ? findSampleRate(resource.getAttributesList(), 1) : 1);
+  }
+
+  private void addOuterAttributes(String prefix, List<KeyValue> attributes) {
+    attributes.stream()
+        .filter(attribute -> isMetric && attribute.hasValue())
+        .forEach(attribute ->
+            outerAttributes.put(
+                attribute.getKey(),
+                attribute.toBuilder().setKey(prefix + attribute.getKey()).build()));
+  }
+
+  private void putHiddenValues(List<KeyValue> attributes, Map<String, Object> fields) {
+    for (KeyValue attribute : attributes) {
+      KeyValue outer = outerAttributes.get(attribute.getKey());
+      if (outer != null
+          && attribute.hasValue()
+          && !Objects.deepEquals(
+              convertValue(outer.getValue()), convertValue(attribute.getValue()))) {
+        fields.put(outer.getKey(), convertValue(outer.getValue()));
+      }
+    }
   }
 
   private void addSpan(Span span) {
@@ -225,6 +258,7 @@ final class OtlpReference {
             "metric.monotonic",
             metric.getSum().getIsMonotonic() ? true : ""));
     sharedFields.putAll(convertAttributes(metric.getMetadataList()));
+    putHiddenValues(metric.getMetadataList(), sharedFields);
     sharedRate = findSampleRate(metric.getMetadataList(), sharedRate);
     listField(data, "data_points", Message.class)
         .forEach(point -> addPoint(metric.getName(), point));
@@ -295,6 +329,7 @@ final class OtlpReference {
       long timeNs, long inheritedRate, List<KeyValue> attributes, Map<String, Object> ownFields) {
     Map<String, Object> data = new HashMap<>(sharedFields);
     data.putAll(ownFields);
+    putHiddenValues(attributes, data);
     long rate = findSampleRate(attributes, inheritedRate);
     for (KeyValue attribute : attributes) {
       String key = attribute.getKey();

@@ -85,6 +85,11 @@ class RejectedEventsTest {
           TRACES | {'attributes':{'a':[1,{}]}} | expected an array
           LOGS | {'timeUnixNano':'noon'} | timeUnixNano "noon"
           METRICS | {'asDouble':'many'} | asDouble "many"
+          METRICS | {'value':{'asInt':5}} | has no value
+          TRACES | null | expected an object
+          LOGS | null | expected an object
+          LOGS | 'text' | expected an object
+          METRICS | null | expected an object
           """)
   void reportsTheCause(Signal signal, String record, String cause) {
     EncodedRequest encoded =
@@ -93,6 +98,30 @@ class RejectedEventsTest {
             toJsonBytes(wrapRecords(signal, "", "{}," + record + ",{}")),
             toJsonBytes(wrapRecords(signal, "", "{},{}")),
             1);
+    assertThat(encoded.rejections().getFirstCause()).hasMessageContaining(cause);
+  }
+
+  /** {@code insertion} follows the first {@code anchor} in a request of one valid record. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          LOGS | 'scopeLogs':[ | {'logs':[{},{},{}]}, | "logs"
+          LOGS | 'resourceLogs':[ | {'logRecords':[{},{},{}]}, | "logRecords"
+          LOGS | { | 'resourceSpans':[{},{},{}], | "resourceSpans"
+          METRICS | 'metrics':[ | {'gauge':{'points':[{},{},{}]}}, | "points"
+          METRICS | 'metrics':[ | {'sum':{'dataPoints':[{},{},{}],'isMonotonic':1}}, | isMonotonic
+          """)
+  void countsEveryRecordThatItOmits(Signal signal, String anchor, String insertion, String cause) {
+    String valid = wrapRecords(signal, "", "{}");
+    String body =
+        new StringBuilder(valid)
+            .insert(valid.indexOf(anchor) + anchor.length(), insertion)
+            .toString();
+    EncodedRequest encoded =
+        assertRejected(new OtlpJsonDecoder(signal), toJsonBytes(body), toJsonBytes(valid), 3);
     assertThat(encoded.rejections().getFirstCause()).hasMessageContaining(cause);
   }
 

@@ -27,7 +27,7 @@ class ResendTest extends IngestNodeFixture {
   @CsvSource({"Idempotency-Key,import-1,a", "X-Unused,1,trace.span_id"})
   void requestIsStoredOnceMoreAfterEachDeletionOfItsDataset(
       String header, String value, String field) {
-    String body = "[{'data':{'%s':'00000000000000a1'}}]".formatted(field);
+    String body = "[{'data':{'%s':'00000000000000a1','duration_ms':1}}]".formatted(field);
     for (int round = 0; round < 3; round++) {
       for (String dataset : List.of("Shop", "other", "Shop")) {
         assertThat(postJson("/1/batch/" + dataset, body, header, value).statusCode())
@@ -89,12 +89,12 @@ class ResendTest extends IngestNodeFixture {
           false | /1/batch/a | [{'time':'2027-01-01T00:00:00.123000Z','data':{}}]
           true | /1/batch/a | [{'time':'2027-01-01T00:00:00.123001Z','data':{}}]
           true | /1/batch/a | [{'time':1772368245.1234,'data':{}}]
-          true | /1/events/a | {'trace.span_id':'abc'}
+          true | /1/events/a | {'trace.span_id':'abc','duration_ms':1}
           true | /v1/traces | {'resourceSpans':[{'scopeSpans':[{'spans':[{'spanId':'0000000000000001'}]}]}]}
           false | /v1/traces | {'resourceSpans':[{'scopeSpans':[{'spans':[{'spanId':'0000000000000000'}]}]}]}
           false | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000000'}]}]}]}
           true | /v1/logs | {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}
-          true | /v1/metrics | {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'gauge':{'dataPoints':[{'timeUnixNano':5e9}]}}]}]}]}
+          true | /v1/metrics | {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'gauge':{'dataPoints':[{'timeUnixNano':5000000001}]}}]}]}]}
           """)
   void equalBodiesAreOneBatchOnlyIfTheyIdentifyThemselves(
       boolean isOneBatch, String path, String body) {

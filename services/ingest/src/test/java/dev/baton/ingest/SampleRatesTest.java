@@ -33,24 +33,36 @@ final class SampleRatesTest {
   private static final String SPAN =
       "{'spanId':'%016x','startTimeUnixNano':1800000000000000001,'traceState':'ot=th:4'}";
 
+  /** SDKs share one resource among all signals, but sample only spans. */
+  @ParameterizedTest
+  @CsvSource({"TRACES, 4", "LOGS, 1", "METRICS, 1"})
+  void resourceSetsOnlyTheRateOfSpans(Signal signal, int expectedRate) {
+    String body =
+        OtlpRequests.wrapRecords(signal, OtlpRequests.formatAttribute("SampleRate", "4"), "{}");
+    assertThat(TestBatches.decodeEvents(new OtlpJsonDecoder(signal), body))
+        .extracting(event -> event.path("samplerate").asInt(1))
+        .containsExactly(expectedRate);
+  }
+
   @Test
   void weightsOfARequestAddUpToItsRates() {
     String spans = wrapRecords(Signal.TRACES, "", repeatRecord(SPAN.formatted(1), 300));
     assertThat(sumWeights(decodeEvents(TRACES, spans).stream())).isEqualTo(400);
     String events = "[" + repeatRecord("{'samplerate':2.5,'data':{}}", 100) + "]";
     assertThat(sumWeights(decodeEvents(BATCH, events).stream())).isEqualTo(250);
-    String logs =
-        wrapRecords(Signal.LOGS, formatAttribute("SampleRate", "1.7"), repeatRecord("{}", 10));
-    assertThat(sumWeights(decodeEvents(new OtlpJsonDecoder(Signal.LOGS), logs).stream()))
-        .isEqualTo(17);
+    String sampled =
+        wrapRecords(Signal.TRACES, formatAttribute("SampleRate", "1.7"), repeatRecord("{}", 10));
+    assertThat(sumWeights(decodeEvents(TRACES, sampled).stream())).isEqualTo(17);
   }
 
   @ParameterizedTest
   @CsvSource({"c,,41", "8,,21", "xyz,,11", "c,20,220"})
   void logRecordHasItsThresholdInAnAttribute(String threshold, String rate, int expectedCount) {
     String record = "{'attributes':[" + formatAttribute("sampling.threshold", threshold) + "]}";
-    String resource = rate == null ? "" : formatAttribute("SampleRate", rate);
-    String logs = wrapRecords(Signal.LOGS, resource, repeatRecord(record, 10) + ",{}");
+    String scope = rate == null ? "" : formatAttribute("SampleRate", rate);
+    String logs =
+        wrapRecords(Signal.LOGS, "", repeatRecord(record, 10) + ",{}")
+            .replace("'logRecords'", "'scope':{'attributes':[" + scope + "]},'logRecords'");
     assertThat(sumWeights(decodeEvents(new OtlpJsonDecoder(Signal.LOGS), logs).stream()))
         .isEqualTo(expectedCount);
   }

@@ -1,5 +1,6 @@
 package dev.baton.ingest.decode;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -8,6 +9,9 @@ import java.util.Set;
 /**
  * Decides whether a request identifies itself: whether another one with the same body can only be a
  * resend. A wrong yes loses events, and a wrong no stores a resend twice.
+ *
+ * <p>Senders copy one span ID or one precise time into many equal events, so either counts only for
+ * an event that the request does not repeat.
  */
 public final class IdentityEvidence {
   private static final int MIN_FRACTIONAL_TIME_COUNT = 4;
@@ -15,6 +19,8 @@ public final class IdentityEvidence {
 
   private final Set<Long> fractionalTimesMs = new HashSet<>();
   private final Map<Long, Long> timesMsBySpan = new HashMap<>();
+  private final RepetitionTracker distinctiveEvents = new RepetitionTracker();
+  private final RepetitionTracker spanIds = new RepetitionTracker();
   private boolean isSelfIdentifying;
   private String defaultDataset = "";
 
@@ -22,11 +28,41 @@ public final class IdentityEvidence {
   private boolean hasTime;
   private long timeMs;
   private long enclosingSpan;
+  private boolean hasPreciseTime;
+  private long spanId;
+  private boolean hasDuration;
 
   IdentityEvidence() {}
 
-  public boolean isSelfIdentifying() {
+  /** Returns whether the request identifies itself whatever its remaining events are. */
+  public boolean isDecided() {
     return isSelfIdentifying;
+  }
+
+  /** Requires that all events have ended. */
+  boolean isSelfIdentifying() {
+    return isSelfIdentifying
+        || distinctiveEvents.hasUnrepeatedHash()
+        || (spanIds.distinctCount() > 1 && spanIds.hasUnrepeatedHash());
+  }
+
+  /** Sets a hash of an ID that is either the current event's own or that of its enclosing span. */
+  public void setSpanId(long spanId) {
+    this.spanId = spanId;
+    enclosingSpan = spanId;
+  }
+
+  /** Records that the current event has a duration, as a span does. */
+  public void markDuration() {
+    hasDuration = true;
+  }
+
+  /** Records the bytes of the current event, once its time, span ID and duration are set. */
+  public void recordContent(byte[] array, int start, int end) {
+    if (!isSelfIdentifying && (hasPreciseTime || (spanId != 0 && hasDuration))) {
+      distinctiveEvents.addHash(Hashing.xxh3_64().hashBytesToLong(array, start, end - start));
+      isSelfIdentifying = distinctiveEvents.isFull();
+    }
   }
 
   /** Records that an event is unique, as one with a span ID of its own is. */
@@ -55,14 +91,21 @@ public final class IdentityEvidence {
   void setTime(long timeMs, boolean hasSubmillisecondDigits) {
     this.timeMs = timeMs;
     hasTime = true;
-    isSelfIdentifying |= hasSubmillisecondDigits;
+    hasPreciseTime = hasSubmillisecondDigits;
   }
 
   void endEvent() {
     if (hasTime && !isSelfIdentifying) {
       isSelfIdentifying = recordFractionalTime() || recordSpanTime();
     }
+    if (spanId != 0 && !isSelfIdentifying) {
+      spanIds.addHash(spanId);
+      isSelfIdentifying = spanIds.isFull();
+    }
     hasTime = false;
+    hasPreciseTime = false;
+    hasDuration = false;
+    spanId = 0;
     enclosingSpan = 0;
   }
 

@@ -80,6 +80,17 @@ enum Field {
           METRIC_START_TIME,
           METRIC_EXEMPLARS);
 
+  /** Queries interpret a data point by these, so no attribute may set one, even if it is absent. */
+  static final List<Field> METRIC_DESCRIPTORS =
+      List.of(
+          SIGNAL_TYPE,
+          METRIC_NAME,
+          METRIC_UNIT,
+          METRIC_TYPE,
+          METRIC_TEMPORALITY,
+          METRIC_MONOTONIC,
+          METRIC_START_TIME);
+
   final String fieldName;
 
   /**

@@ -8,6 +8,7 @@ import dev.baton.ingest.json.JsonReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,25 @@ final class MessageSchema {
       @Nullable MessageSchema messageType) {}
 
   private static final Set<String> REJECTABLE_TYPES =
-      Set.of("Resource", "InstrumentationScope", "Span", "Event", "Link", "LogRecord", "Metric");
+      Set.of(
+          "Resource",
+          "InstrumentationScope",
+          "Span",
+          "Event",
+          "Link",
+          "LogRecord",
+          "Metric",
+          "Gauge",
+          "Sum",
+          "Histogram",
+          "ExponentialHistogram",
+          "Summary");
+  private static final Pattern RECORD_LIST_NAME =
+      Pattern.compile("(resource_|scope_)?(spans|logs|metrics)|log_records|data_points");
 
   private final boolean isRejectable;
   private FieldSchema[] fields = {};
+  private @Nullable FieldSchema recordList;
 
   private MessageSchema(Descriptor type) {
     isRejectable =
@@ -40,6 +56,11 @@ final class MessageSchema {
   /** Returns whether the decoders can reject a message of this type, and continue with the next. */
   boolean isRejectable() {
     return isRejectable;
+  }
+
+  /** Returns the repeated field that has this type's records, or their groups. */
+  @Nullable FieldSchema recordList() {
+    return recordList;
   }
 
   static MessageSchema buildSchema(Descriptor root) {
@@ -75,6 +96,11 @@ final class MessageSchema {
                       .filter(field -> field.descriptor().getName().startsWith("scope"))
                       .flatMap(MessageSchema::listRetiredSpellings))
               .toArray(FieldSchema[]::new);
+      schema.recordList =
+          Stream.of(schema.fields)
+              .filter(field -> RECORD_LIST_NAME.matcher(field.descriptor().getName()).matches())
+              .findFirst()
+              .orElse(null);
     }
     return schema;
   }

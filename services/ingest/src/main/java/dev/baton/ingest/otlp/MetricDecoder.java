@@ -10,7 +10,9 @@ import com.google.protobuf.CodedInputStream;
 import dev.baton.block.BlockBuilder;
 import dev.baton.ingest.decode.EventSink;
 import dev.baton.ingest.decode.InvalidEventException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Maps each data point of a metric to one event. */
@@ -38,6 +40,8 @@ final class MetricDecoder implements RecordDecoder {
   /** The flag of a data point that marks a gap in its series, and whose measures are undefined. */
   private static final int NO_RECORDED_VALUE = 1;
 
+  private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int MAX_NAME_BYTES = 4_096;
   private static final List<byte[]> TEMPORALITIES =
       RecordDecoder.encodeNames("delta", "cumulative");
@@ -47,7 +51,11 @@ final class MetricDecoder implements RecordDecoder {
   private final EventSink sink;
   private final BlockBuilder builder;
   private final MetricJsonWriter lists;
+  private final HiddenAttributes hiddenAttributes;
   private final boolean isSignalCertain;
+
+  /** Whether the current resource belongs to only one process. */
+  private boolean hasInstanceId;
 
   // Of the current metric.
   private String name = "";
@@ -60,7 +68,35 @@ final class MetricDecoder implements RecordDecoder {
     this.fields = fields;
     this.sink = sink;
     this.builder = sink.builder();
+    this.hiddenAttributes = new HiddenAttributes(input, sink, fields);
     this.lists = new MetricJsonWriter(input, fields.nestedValues());
+  }
+
+  @Override
+  public void inspectResource(int resourceTag, int attributesTag) {
+    int start = input.position();
+    hiddenAttributes.enterResource(resourceTag, attributesTag);
+    if (sink.identity().isDecided()) {
+      return;
+    }
+    input.rewindTo(start);
+    Set<String> keys = new HashSet<>();
+    input.forEachMessage(
+        resourceTag, () -> input.forEachMessage(attributesTag, () -> keys.add(readKey())));
+    hasInstanceId =
+        keys.contains("service.instance.id")
+            || (keys.contains("process.pid")
+                && (keys.contains("host.name") || keys.contains("container.id")));
+  }
+
+  @Override
+  public void inspectScope(int scopeTag, int attributesTag) {
+    hiddenAttributes.enterScope(scopeTag, attributesTag);
+  }
+
+  private String readKey() {
+    int length = input.seekField(NestedValueWriter.KEY) ? input.readLength() : 0;
+    return new String(input.array, input.position(), length, UTF_8);
   }
 
   @Override
@@ -88,6 +124,8 @@ final class MetricDecoder implements RecordDecoder {
     copyMetricFields();
     input.rewindTo(start);
     fields.copyAttributes(METADATA);
+    input.rewindTo(start);
+    hiddenAttributes.putHiddenValues(METADATA);
     input.rewindTo(start);
     name = readName();
     if (name.isEmpty() && input.position() > start && !isSignalCertain) {
@@ -118,7 +156,7 @@ final class MetricDecoder implements RecordDecoder {
       int tag = input.readTag();
       if (MetricType.BY_TAG.containsKey(tag)) {
         hasKnownType = true;
-        input.skipField(tag);
+        skipPoints();
         continue;
       }
       switch (tag) {
@@ -137,6 +175,15 @@ final class MetricDecoder implements RecordDecoder {
       throw new InvalidEventException(
           "a metric is not a gauge, sum, histogram, exponential histogram or summary of OTLP 1");
     }
+  }
+
+  /** Throws the fault of an unreadable JSON member beside the points. */
+  private void skipPoints() {
+    int outerLimit = input.enterMessage();
+    while (isSignalCertain && input.hasRemaining()) {
+      input.skipField(input.readTag());
+    }
+    input.exitMessage(outerLimit);
   }
 
   private String readName() {
@@ -187,6 +234,13 @@ final class MetricDecoder implements RecordDecoder {
     }
     long flags = input.seekFieldFrom(start, type.flagsTag()) ? input.readVarint() : 0;
     if ((flags & NO_RECORDED_VALUE) == 0) {
+      if (isSignalCertain
+          && input.seekFieldFrom(start, ProtoReader.UNKNOWN_MEMBER)
+          && type.measures().stream()
+              .noneMatch(measure -> input.seekFieldFrom(start, measure.tag()))) {
+        throw new InvalidEventException(
+            "a data point has no value, but has a member that is not a field of OTLP");
+      }
       for (int i = 0; i < measureFields.length; i++) {
         input.rewindTo(start);
         copyMeasure(type.measures().get(i), measureFields[i]);
@@ -203,11 +257,25 @@ final class MetricDecoder implements RecordDecoder {
     input.rewindTo(start);
     fields.reserveMeasures(measureFields);
     fields.copyAttributes(type.attributesTag());
-    // A series has one value at a time and one delta for an interval, but increments may coincide.
-    if (timeNs > 0 && (!isDelta || (startTimeNs > 0 && startTimeNs < timeNs))) {
+    input.rewindTo(start);
+    hiddenAttributes.putHiddenValues(type.attributesTag());
+    if (isUniquePoint(startTimeNs, timeNs)) {
       sink.identity().markSelfIdentifying();
     }
     fields.endEvent(sharedBytes + input.position() - start);
+  }
+
+  /**
+   * A process has one value at a time and one delta for an interval, but increments may coincide.
+   * Processes with equal resources differ only by a precise clock, or by the time of their start.
+   */
+  private boolean isUniquePoint(long startTimeNs, long timeNs) {
+    if (timeNs <= 0 || (isDelta && (startTimeNs <= 0 || startTimeNs >= timeNs))) {
+      return false;
+    }
+    return hasInstanceId
+        || timeNs % NANOS_PER_MILLI != 0
+        || (!isDelta && startTimeNs < timeNs && startTimeNs % NANOS_PER_SECOND > 0);
   }
 
   private void copyMeasure(MetricType.Measure measure, int field) {

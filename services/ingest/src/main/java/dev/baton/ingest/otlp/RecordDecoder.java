@@ -14,6 +14,12 @@ interface RecordDecoder {
    */
   void decodeRecord(int sharedBytes);
 
+  /** Reads the resource of the following records from the current message, which is its group. */
+  default void inspectResource(int resourceTag, int attributesTag) {}
+
+  /** Like {@link #inspectResource}, for their scope. */
+  default void inspectScope(int scopeTag, int attributesTag) {}
+
   /** Returns how many spans, log records or data points the current message has. */
   default int countRecords() {
     return 1;

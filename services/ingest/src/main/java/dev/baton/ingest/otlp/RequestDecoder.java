@@ -50,6 +50,8 @@ record RequestDecoder(ProtoReader input, FieldWriter fields, RecordDecoder recor
           () -> fields.copyResource(GROUP_HEADER, RESOURCE_ATTRIBUTES),
           () -> sumOverMessages(membersTag, this::countScopeRecords))) {
         input.rewindTo(start);
+        records.inspectResource(GROUP_HEADER, RESOURCE_ATTRIBUTES);
+        input.rewindTo(start);
         input.forEachMessage(membersTag, () -> decodeScopeGroup(resourceBytes));
       }
     });
@@ -62,6 +64,8 @@ record RequestDecoder(ProtoReader input, FieldWriter fields, RecordDecoder recor
       if (fields.decodeOrReject(
           () -> input.forEachMessage(GROUP_HEADER, this::copyScopeFields),
           this::countScopeRecords)) {
+        input.rewindTo(start);
+        records.inspectScope(GROUP_HEADER, SCOPE_ATTRIBUTES);
         input.rewindTo(start);
         input.forEachMessage(GROUP_MEMBERS, () -> records.decodeRecord(sharedBytes));
       }

@@ -1,0 +1,16 @@
+# clients-1: Equal metric exports of several processes were taken for resends
+
+Found by a model testing stock clients. Three Micrometer processes with delta temporality and only `service.name` each counted one order per step. `SUM` was 4 for 12.
+Gauges at whole seconds did the same (`aligned_gauges` of leads-11).
+
+**Cause.** Any data point with a time identified its request. That assumes one writer per series, but Micrometer aligns its times to the step and adds no instance ID.
+
+**Fix.** `MetricDecoder.isUniquePoint` also needs something that no other process has: an instance ID (or a process ID with a host or container), a time with digits below
+the millisecond, or a cumulative start with milliseconds.
+
+**Rejected.** The finder suggested any fractional second. Of 100 anonymous processes with a 60 s interval, two share a millisecond with a probability of 8% (computed), and
+would then share it at every export.
+
+**Cost.** The resend of an anonymous export with millisecond times is stored twice. The resource's keys are read once more until the request is known to identify itself.
+
+**Test.** `BatchIdentityTest.dataPointNeedsATimeAndASenderAndADeltaAnInterval`.

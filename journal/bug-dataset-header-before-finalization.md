@@ -1,0 +1,12 @@
+# K14: At feature level 1, an equal body for another dataset was acked and dropped
+
+Found by a model reviewing deduplication.
+
+**Cause.** `X-Honeycomb-Dataset` entered the batch ID only from level 2, so that old and new nodes computed equal IDs.
+
+**Fix.** It enters at every level.
+
+**Cost, which no fix avoids.** A resend between an old and a new node is stored twice. The old node stores nothing of the header, so a lookup of its ID would also find
+another dataset's batch, and drop real events again.
+
+**Test.** `BatchIdentityTest.datasetHeaderDistinguishesRequestsBeforeFinalization`.

@@ -1,0 +1,58 @@
+package dev.baton.ingest;
+
+import static dev.baton.ingest.OtlpRequests.formatAttribute;
+import static dev.baton.ingest.OtlpRequests.wrapRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.ingest.otlp.OtlpJsonDecoder;
+import dev.baton.ingest.otlp.Signal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No attribute changes what a data point means, or to which series it belongs. */
+class MetricAttributesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "metric.name, m",
+    "metric.type, gauge",
+    "meta.signal_type, metric",
+    "metric.temporality, ''",
+    "metric.monotonic, ''",
+    "metric.unit, ''",
+    "metric.start_time_unix_nano, ''"
+  })
+  void attributeDoesNotReplaceTheDescriptionOfAMetric(String name, String expected) {
+    String point = formatPoint(name, "business");
+    String body =
+        wrapRecords(Signal.METRICS, formatAttribute(name, "shared"), point + "," + point + ",{}");
+    assertThat(readValues(body, name)).containsExactly(expected, expected, expected);
+    assertThat(readValues(body, "attribute." + name))
+        .containsExactly("business", "business", "shared");
+  }
+
+  @Test
+  void keepsTheOuterValuesThatAnAttributeHides() {
+    String points = formatPoint("host", "db") + "," + formatPoint("host", "web") + ",{}";
+    String body = wrapRecords(Signal.METRICS, formatAttribute("host", "web"), points);
+    assertThat(readValues(body, "host")).containsExactly("db", "web", "web");
+    assertThat(readValues(body, "resource.host")).containsExactly("web", "", "");
+
+    String scope = "'scope':" + formatPoint("host", "proxy");
+    String scoped = body.replace("'metrics'", scope + ",'metrics'");
+    assertThat(readValues(scoped, "host")).containsExactly("db", "web", "proxy");
+    assertThat(readValues(scoped, "resource.host")).containsExactly("web", "web", "web");
+    assertThat(readValues(scoped, "scope.host")).containsExactly("proxy", "proxy", "");
+  }
+
+  private static String formatPoint(String key, String value) {
+    return "{'attributes':[" + formatAttribute(key, value) + "]}";
+  }
+
+  private static List<String> readValues(String body, String field) {
+    return TestBatches.decodeEvents(new OtlpJsonDecoder(Signal.METRICS), body).stream()
+        .map(event -> event.required("data").path(field).asText())
+        .toList();
+  }
+}
