@@ -4,15 +4,21 @@ import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.metadata.registry.PartitionProgress;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a sink stores as opaque bytes.
  *
  * @param partitions empty until the consumer has registered
+ * @param outputId random; absent in version 1, which is written below feature level 4
  */
 record ConsumerCheckpoint(
-    String clusterId, String name, Map<Integer, PartitionProgress> partitions) {
-  private static final StoredFormat FORMAT = new StoredFormat("BCCP", 1);
+    String clusterId,
+    String name,
+    Map<Integer, PartitionProgress> partitions,
+    @Nullable String outputId) {
+  private static final StoredFormat FORMAT = new StoredFormat("BCCP", 2);
+  private static final StoredFormat FORMAT_WITHOUT_ID = new StoredFormat("BCCP", 1);
 
   static ConsumerCheckpoint fromBytes(byte[] bytes) {
     return Json.parse(
@@ -20,6 +26,6 @@ record ConsumerCheckpoint(
   }
 
   byte[] toBytes() {
-    return FORMAT.wrapPayload(Json.toBytes(this));
+    return (outputId == null ? FORMAT_WITHOUT_ID : FORMAT).wrapPayload(Json.toBytes(this));
   }
 }

@@ -1,8 +1,11 @@
 package dev.baton.consumer;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.log.ReadResult;
 import dev.baton.metadata.MetadataStore;
@@ -15,20 +18,26 @@ import dev.baton.metadata.registry.Tables;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One consumer's progress: in its sink, where it counts, and in the registry, where it holds back
  * trimming. Not thread-safe.
  */
 final class ConsumerSession<E extends Exception> {
+  private static final Logger LOG = LoggerFactory.getLogger(ConsumerSession.class);
   private static final long COMMIT_INTERVAL_MS = 200;
   private static final long IDLE_COMMIT_INTERVAL_MS = 5_000;
   private static final long PUBLISH_INTERVAL_MS = 1_000;
 
   private final String clusterId;
   private final String name;
+  private final @Nullable String outputId;
   private final TransactionalSink<E> sink;
   private final ConsumerRegistration registration;
   private final Map<Integer, PartitionProgress> processed = new TreeMap<>();
@@ -41,16 +50,11 @@ final class ConsumerSession<E extends Exception> {
 
   /** Resumes from the sink's checkpoint, or registers a new consumer if it has none. */
   ConsumerSession(
-      MetadataStore metadata,
-      ClusterSettings settings,
-      StartSelector starts,
-      String name,
-      TransactionalSink<E> sink)
-      throws E, InterruptedException {
+      MetadataStore metadata, ClusterSettings settings, String name, TransactionalSink<E> sink)
+      throws E {
     this.clusterId = settings.clusterId();
     this.name = name;
     this.sink = sink;
-    registration = new ConsumerRegistration(metadata, ConsumerProgress.Kind.USER, name);
     Optional<Versioned<ConsumerProgress>> registered =
         Futures.awaitResult(
             metadata.readEntry(
@@ -58,27 +62,31 @@ final class ConsumerSession<E extends Exception> {
     boolean isRegistered = registered.isPresent();
     Optional<ConsumerCheckpoint> stored =
         sink.recoverCheckpoint().map(ConsumerCheckpoint::fromBytes);
+    FeatureGate features = settings::resolveFeatureLevel;
+    outputId =
+        stored
+            .map(ConsumerCheckpoint::outputId)
+            .orElse(features.isEnabled(Feature.OUTPUT_IDS) ? UUID.randomUUID().toString() : null);
+    // The registry learns of a new ID only after the sink has committed it.
+    registration = new ConsumerRegistration(metadata, ConsumerProgress.Kind.USER, name, outputId);
+    stored.ifPresent(this::checkOwner);
+    if (isRegistered
+        && (stored.isEmpty() || !registered.orElseThrow().value().acceptsOutput(outputId))) {
+      throw registration.describeOtherOutput();
+    }
     if (stored.isPresent()) {
-      checkOwner(stored.get());
       processed.putAll(stored.get().partitions());
       registered.ifPresent(progress -> requireReplayable(metadata, progress));
-    } else if (isRegistered) {
-      throw new ConflictException(
-          "consumer \""
-              + name
-              + "\" is registered with another output; choose another name, or remove that consumer first");
     } else {
       // Marks the name as this sink's, in case of a crash right after the registration.
       commitProgress();
     }
     if (processed.isEmpty()) {
-      // The registry learns of a later start only after the sink has committed it.
       processed.putAll(
-          starts.selectStarts(
-              Futures.awaitResult(
-                      registration.registerPartitions(
-                          IntStream.range(0, settings.partitionCount()).boxed().toList()))
-                  .partitions()));
+          Futures.awaitResult(
+                  registration.registerPartitions(
+                      IntStream.range(0, settings.partitionCount()).boxed().toList()))
+              .partitions());
     } else if (!isRegistered) {
       throw describeRemoval();
     }
@@ -115,12 +123,25 @@ final class ConsumerSession<E extends Exception> {
     }
   }
 
-  void commitProgress() throws E {
-    sink.commitTransaction(new ConsumerCheckpoint(clusterId, name, processed).toBytes());
+  private void commitProgress() throws E {
+    sink.commitTransaction(new ConsumerCheckpoint(clusterId, name, processed, outputId).toBytes());
     committed = new TreeMap<>(processed);
     hasResults = false;
     isPublicationDue = true;
     lastCommitMs = ThreadEventLoop.readMonotonicMs();
+  }
+
+  /** Commits, and lets the log release the committed events if the controllers answer. */
+  void finishSession() throws E {
+    commitProgress();
+    try {
+      Futures.awaitResult(registration.publishProgress(committed));
+    } catch (ConflictException | UnavailableException e) {
+      LOG.warn(
+          "Consumer {} has committed, but could not publish its progress: {}",
+          name,
+          e.getMessage());
+    }
   }
 
   /** Refuses an old checkpoint before a commit makes the sink discard what came after it. */

@@ -7,7 +7,6 @@ import dev.baton.common.UnavailableException;
 import dev.baton.engine.RegisteredSegmentStores;
 import dev.baton.log.PartitionedLog;
 import dev.baton.log.SequenceRange;
-import dev.baton.log.segment.SegmentStores;
 import dev.baton.logclient.LogClient;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -21,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds every event of a cluster to a {@link TransactionalSink}, through any number of log
- * switches. A new consumer starts at the oldest retained event after those of failed log clusters.
- * From then on the cluster retains what it has not committed, until an operator removes it.
+ * switches. A new consumer starts at the oldest retained event. From then on the cluster retains
+ * what it has not committed, until an operator removes it.
  */
 public final class ExactlyOnceConsumer {
   private static final Logger LOG = LoggerFactory.getLogger(ExactlyOnceConsumer.class);
@@ -63,19 +62,17 @@ public final class ExactlyOnceConsumer {
             .value();
     try (RegisteredSegmentStores stores = new RegisteredSegmentStores(cluster);
         LogClient log = LogClient.open(cluster, stores)) {
-      consumeEvents(cluster.metadata(), settings, stores, log, sink);
+      consumeEvents(cluster.metadata(), settings, log, sink);
     }
   }
 
   <E extends Exception> void consumeEvents(
       MetadataStore metadata,
       ClusterSettings settings,
-      SegmentStores stores,
       PartitionedLog log,
       TransactionalSink<E> sink)
       throws E, InterruptedException {
-    ConsumerSession<E> session =
-        new ConsumerSession<>(metadata, settings, new StartSelector(metadata, stores), name, sink);
+    ConsumerSession<E> session = new ConsumerSession<>(metadata, settings, name, sink);
     EnvironmentNames names = new EnvironmentNames(metadata);
     try (MergedReader reader = new MergedReader(log, session.committed())) {
       while (!isStopRequested) {
@@ -97,7 +94,7 @@ public final class ExactlyOnceConsumer {
         }
         session.runDueSteps();
       }
-      session.commitProgress();
+      session.finishSession();
     }
   }
 

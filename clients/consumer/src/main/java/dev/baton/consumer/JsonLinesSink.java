@@ -15,12 +15,8 @@ import dev.baton.log.SequenceRange;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
 /**
@@ -41,9 +37,9 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
 
   private final Path outputFile;
   private final Path stateFile;
-  private final FileChannel channel;
+  private final OutputFile output;
   private final JsonGenerator json;
-  private boolean hasUncommittedTail;
+  private boolean hasStateFile;
 
   /**
    * Opens or creates {@code outputFile}, or throws {@link ConflictException} if another consumer
@@ -56,20 +52,14 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
     this.outputFile = outputFile;
     stateFile = outputFile.resolveSibling(outputFile.getFileName() + ".checkpoint");
     Files.createDirectories(requireNonNull(outputFile.toAbsolutePath().getParent()));
-    channel = FileChannel.open(outputFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLock(channel)) {
-      channel.close();
-      throw new ConflictException("another consumer is writing to " + outputFile);
-    }
-    json =
-        JSON.createGenerator(
-            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+    output = new OutputFile(outputFile);
+    json = JSON.createGenerator(new BufferedOutputStream(output, BUFFER_BYTES));
   }
 
   @Override
   public Optional<byte[]> recoverCheckpoint() throws IOException {
     if (Files.notExists(stateFile)) {
-      if (channel.size() > 0) {
+      if (output.readSize() > 0) {
         throw new ConflictException(
             "output %s is not empty, but its checkpoint %s is missing"
                 .formatted(outputFile, stateFile));
@@ -79,19 +69,18 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
     State state =
         Json.parse(
             FORMAT.unwrapPayload(Files.readAllBytes(stateFile), stateFile.toString()), State.class);
-    if (channel.size() < state.outputLength()) {
+    if (output.readSize() < state.outputLength()) {
       throw new ConflictException(
           "output %s has %d bytes, but %s says that %d were committed"
-              .formatted(outputFile, channel.size(), stateFile, state.outputLength()));
+              .formatted(outputFile, output.readSize(), stateFile, state.outputLength()));
     }
-    channel.position(state.outputLength());
-    hasUncommittedTail = channel.size() > state.outputLength();
+    output.rewindTo(state.outputLength());
+    hasStateFile = true;
     return Optional.of(state.checkpoint());
   }
 
   @Override
   public void processBatch(EventBatch batch) throws IOException {
-    discardUncommittedTail();
     batch.writeJsonLines(json);
     json.flush();
   }
@@ -111,30 +100,18 @@ public final class JsonLinesSink implements TransactionalSink<IOException>, Clos
 
   @Override
   public void commitTransaction(byte[] checkpoint) throws IOException {
-    discardUncommittedTail();
-    channel.force(false);
+    long length = output.syncContent();
+    if (hasStateFile && Files.notExists(stateFile)) {
+      throw OutputFile.describeChange(stateFile, "moved or deleted");
+    }
     DurableFiles.replaceFile(
-        stateFile, FORMAT.wrapPayload(Json.toBytes(new State(channel.position(), checkpoint))));
+        stateFile, FORMAT.wrapPayload(Json.toBytes(new State(length, checkpoint))));
+    hasStateFile = true;
   }
 
   /** Releases the file without committing. */
   @Override
   public void close() throws IOException {
-    channel.close();
-  }
-
-  private void discardUncommittedTail() throws IOException {
-    if (hasUncommittedTail) {
-      channel.truncate(channel.position());
-      hasUncommittedTail = false;
-    }
-  }
-
-  private static boolean tryLock(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
-    }
+    output.close();
   }
 }

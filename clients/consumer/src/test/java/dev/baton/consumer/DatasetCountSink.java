@@ -32,6 +32,8 @@ final class DatasetCountSink implements TransactionalSink<SQLException> {
 
   @Override
   public Optional<byte[]> recoverCheckpoint() throws SQLException {
+    uncommittedCounts.clear();
+    connection.rollback();
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery("SELECT version, checkpoint FROM progress")) {
       row.next();

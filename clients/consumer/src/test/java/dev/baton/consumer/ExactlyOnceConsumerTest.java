@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.block.BlockBuilder;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Json;
+import dev.baton.common.StoredFormat;
 import dev.baton.common.Versioned;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
@@ -15,14 +16,11 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
 import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.SequenceRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
-import dev.baton.log.segment.HealthCheck;
-import dev.baton.log.segment.HealthCheck.Outcome;
-import dev.baton.log.segment.InMemorySegmentStore;
 import dev.baton.log.segment.SegmentId;
-import dev.baton.log.segment.SegmentStores;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.ConsumerProgress;
@@ -41,25 +39,24 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ExactlyOnceConsumerTest {
   private static final int PARTITION_COUNT = 20;
   private static final int BATCH_SIZE = 3;
-  private static final ClusterSettings SETTINGS =
-      new ClusterSettings("cluster-1", PARTITION_COUNT, 1, "blue");
   private static final String REGISTRY_KEY = "user:archive";
 
   private final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
   private InMemoryPartitionedLog log = new InMemoryPartitionedLog();
-  private final InMemorySegmentStore formerCluster = new InMemorySegmentStore();
-  private final SegmentStores stores = _ -> CompletableFuture.completedFuture(formerCluster);
+  private ClusterSettings settings = new ClusterSettings("cluster-1", PARTITION_COUNT, 1, "blue");
   private Path output;
   private int sentCount;
 
@@ -151,7 +148,7 @@ class ExactlyOnceConsumerTest {
   }
 
   @Test
-  void newConsumerSkipsOnlyTheSegmentsOfAnUnreadableCluster() throws Exception {
+  void newConsumerSkipsNoSegmentOfAFailedCluster() throws Exception {
     sendBatches(1);
     Checkpoint end = log.getEnd(0);
     log.startEpoch(0);
@@ -163,23 +160,152 @@ class ExactlyOnceConsumerTest {
                 Segment.ofOpen(new SegmentId(0, 2, 0), "green", "ingest-1"));
     metadata.updateEntry(Tables.ROUTES, "0", _ -> route);
 
-    formerCluster.setHealth(List.of(new HealthCheck("free_space", Outcome.FAILED, "", "")));
-    consumeToFile(1, Crash.NONE);
-    assertThat(Files.readAllLines(output).getFirst()).contains("\"sequence\":0,");
-
-    metadata
-        .commit(List.of(Tables.CONSUMERS.delete(REGISTRY_KEY, readRegistration().version())))
-        .join();
-    output = output.resolveSibling("second.jsonl");
-    formerCluster.setHealth(List.of(new HealthCheck("reachability", Outcome.FAILED, "", "")));
     try (JsonLinesSink sink = new JsonLinesSink(output)) {
       consumeUntilPublished(sink);
     }
     assertThat(Files.readAllLines(output))
-        .hasSize(BATCH_SIZE)
+        .hasSize(2 * BATCH_SIZE)
         .first()
         .asString()
-        .contains("\"sequence\":3,");
+        .contains("\"sequence\":0,");
+  }
+
+  @Test
+  void refusesARemovedConsumerWhoseNameIsRegisteredAgain() throws Exception {
+    assertRemovedOutputIsRefused();
+  }
+
+  private void assertRemovedOutputIsRefused() throws Exception {
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+    Path removed = output;
+    removeRegistration();
+    output = output.resolveSibling("second.jsonl");
+    consumeToFile(1, Crash.NONE);
+    Versioned<ConsumerProgress> successor = readRegistration();
+
+    sendBatches(1);
+    output = removed;
+    assertThatThrownBy(() -> consumeToFile(1, Crash.NONE))
+        .hasMessageContaining("registered with another output");
+    assertThat(readRegistration()).isEqualTo(successor);
+  }
+
+  /** The first commit precedes the registration, and the second the first publication. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void stopsIfAnotherOutputTakesItsNameDuringACommit(int commitNumber) {
+    sendBatches(1);
+    AtomicReference<Versioned<ConsumerProgress>> successor = new AtomicReference<>();
+    TransactionalSink<Exception> sink =
+        new TransactionalSink<>() {
+          private int commitCount;
+
+          @Override
+          public Optional<byte[]> recoverCheckpoint() {
+            return Optional.empty();
+          }
+
+          @Override
+          public void processBatch(EventBatch batch) {}
+
+          @Override
+          public void commitTransaction(byte[] checkpoint) throws Exception {
+            if (++commitCount == commitNumber) {
+              removeRegistration();
+              consumeToFile(1, Crash.NONE);
+              successor.set(readRegistration());
+              sendBatches(1);
+            } else if (commitCount > commitNumber) {
+              assertThat(readRegistration()).isEqualTo(successor.get());
+            }
+          }
+        };
+    assertThatThrownBy(() -> consumeEvents(sink, Integer.MAX_VALUE, Crash.NONE))
+        .hasMessageMatching(".*(registered with another output|was removed).*");
+    assertThat(readRegistration()).isEqualTo(successor.get());
+  }
+
+  @Test
+  void registrationOfAnEarlierReleaseBelongsToItsOutputAfterFinalization() throws Exception {
+    settings = settings.withFeatureLevel(3);
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+    try (JsonLinesSink sink = new JsonLinesSink(output)) {
+      assertThat(StoredFormat.readVersion(sink.recoverCheckpoint().orElseThrow())).isEqualTo(1);
+    }
+    assertThat(Json.MAPPER.valueToTree(readRegistration().value()).fieldNames())
+        .toIterable()
+        .containsExactly("kind", "name", "partitions");
+
+    settings = settings.withFeatureLevel(4);
+    for (int run = 0; run < 2; run++) {
+      sendBatches(1);
+      consumeToFile(1, Crash.NONE);
+    }
+    assertThat(Files.readAllLines(output)).hasSize(sentCount);
+    assertRemovedOutputIsRefused();
+  }
+
+  @Test
+  void publishesItsLastCommitWhenItStops() throws Exception {
+    sendBatches(PARTITION_COUNT);
+    consumeToFile(sentCount, Crash.NONE);
+    assertThat(readRegistration().value().partitions().values())
+        .allMatch(progress -> progress.checkpoint().sequence() == BATCH_SIZE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "replaced", "truncated", "checkpoint deleted"})
+  void commitsNothingToAnOutputThatAnotherProgramHasChanged(String change) throws Exception {
+    sendBatches(1);
+    try (JsonLinesSink sink = new JsonLinesSink(output)) {
+      consumeEvents(sink, 1, Crash.NONE);
+      switch (change) {
+        case "deleted" -> Files.delete(output);
+        case "replaced" -> Files.copy(Files.move(output, output.resolveSibling("rotated")), output);
+        case "truncated" -> Files.writeString(output, "");
+        default -> Files.delete(output.resolveSibling("events.jsonl.checkpoint"));
+      }
+      assertThatThrownBy(
+              () -> {
+                sink.processGap(0, new SequenceRange(3, 4));
+                sink.commitTransaction(new byte[0]);
+              })
+          .hasMessageContaining("while the consumer was running");
+    }
+  }
+
+  @Test
+  void keepsAGapThatIsTheFirstWriteAfterARecovery() throws Exception {
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+    Files.writeString(output, "uncommitted".repeat(20), StandardOpenOption.APPEND);
+    try (JsonLinesSink sink = new JsonLinesSink(output)) {
+      byte[] checkpoint = sink.recoverCheckpoint().orElseThrow();
+      sink.processGap(0, new SequenceRange(3, 4));
+      sink.commitTransaction(checkpoint);
+    }
+    assertThat(Files.readAllLines(output))
+        .hasSize(4)
+        .last()
+        .asString()
+        .startsWith("{\"partition\":0,\"gap\"");
+  }
+
+  @Test
+  void exampleSinkDiscardsUncommittedCountsWhenItIsUsedAgain() throws Exception {
+    try (Connection connection = DriverManager.getConnection("jdbc:h2:mem:reused");
+        Statement statement = connection.createStatement()) {
+      statement.execute(DatasetCountSink.SCHEMA);
+      DatasetCountSink sink = new DatasetCountSink(connection);
+      sendBatches(1);
+      assertThatThrownBy(() -> consumeEvents(sink, 1, Crash.BEFORE_COMMIT)).hasMessage("crash");
+      consumeEvents(sink, 1, Crash.NONE);
+      ResultSet row = statement.executeQuery("SELECT event_count FROM dataset_counts");
+      assertThat(row.next()).isTrue();
+      assertThat(row.getInt(1)).isEqualTo(sentCount);
+    }
   }
 
   @Test
@@ -219,8 +345,8 @@ class ExactlyOnceConsumerTest {
     try (JsonLinesSink sink = new JsonLinesSink(output)) {
       assertThatThrownBy(() -> new JsonLinesSink(output))
           .hasMessageContaining("another consumer is writing");
-      assertThatThrownBy(() ->
-              new ExactlyOnceConsumer("other").consumeEvents(metadata, SETTINGS, stores, log, sink))
+      assertThatThrownBy(
+              () -> new ExactlyOnceConsumer("other").consumeEvents(metadata, settings, log, sink))
           .hasMessageContaining("belongs to consumer \"archive\"");
     }
     output = output.resolveSibling("second.jsonl");
@@ -253,8 +379,8 @@ class ExactlyOnceConsumerTest {
 
     Files.write(checkpointFile, oldCheckpoint);
     try (JsonLinesSink sink = new JsonLinesSink(output)) {
-      assertThatThrownBy(() ->
-              new ExactlyOnceConsumer("other").consumeEvents(metadata, SETTINGS, stores, log, sink))
+      assertThatThrownBy(
+              () -> new ExactlyOnceConsumer("other").consumeEvents(metadata, settings, log, sink))
           .hasMessageContaining("belongs to consumer");
       assertThat(output).hasContent(committed);
       consumeEvents(sink, 1, Crash.NONE);
@@ -276,11 +402,19 @@ class ExactlyOnceConsumerTest {
     consumeToFile(1, Crash.NONE);
     log = new InMemoryPartitionedLog();
     assertThatThrownBy(() -> consumeToFile(1, Crash.NONE)).isInstanceOf(LogMismatchException.class);
-    metadata
-        .commit(List.of(Tables.CONSUMERS.delete(REGISTRY_KEY, readRegistration().version())))
-        .join();
+    removeRegistration();
     assertThatThrownBy(() -> consumeToFile(1, Crash.NONE))
         .hasMessageContaining("\"archive\" was removed");
+  }
+
+  private void removeRegistration() {
+    metadata
+        .readEntry(Tables.CONSUMERS, REGISTRY_KEY)
+        .join()
+        .ifPresent(entry ->
+            metadata
+                .commit(List.of(Tables.CONSUMERS.delete(REGISTRY_KEY, entry.version())))
+                .join());
   }
 
   private Environment removeEnvironment() {
@@ -324,7 +458,7 @@ class ExactlyOnceConsumerTest {
             consumer.requestStop();
           }
         });
-    consumer.consumeEvents(metadata, SETTINGS, stores, log, sink);
+    consumer.consumeEvents(metadata, settings, log, sink);
   }
 
   private void consumeToFile(int eventCount, Crash crash) throws Exception {
@@ -339,8 +473,7 @@ class ExactlyOnceConsumerTest {
     ExactlyOnceConsumer consumer = new ExactlyOnceConsumer("archive");
     consumer.consumeEvents(
         metadata,
-        SETTINGS,
-        stores,
+        settings,
         log,
         new TransactionalSink<E>() {
           private int processedCount;

@@ -63,6 +63,9 @@ public enum Feature {
   RULE_GAPS(3),
   /** Job nodes read the wall clocks of the controllers. */
   WALL_CLOCKS(4),
+
+  /** A user's consumer has a random ID in its checkpoint and in its registration. */
+  OUTPUT_IDS(4),
   PACKED_STATUS(3),
 
   /** Replicas tell writers how far they have read. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One consumer's entry in {@link Tables#CONSUMERS}. Stateless and thread-safe. */
 public final class ConsumerRegistration {
@@ -20,8 +21,16 @@ public final class ConsumerRegistration {
   private final ConsumerProgress.Kind kind;
   private final String name;
   private final String key;
+  private final @Nullable String outputId;
 
   public ConsumerRegistration(MetadataStore metadata, ConsumerProgress.Kind kind, String name) {
+    this(metadata, kind, name, null);
+  }
+
+  /** Registering and publishing claim the entry for {@code outputId}, or fail if another has it. */
+  public ConsumerRegistration(
+      MetadataStore metadata, ConsumerProgress.Kind kind, String name, @Nullable String outputId) {
+    this.outputId = outputId;
     this.metadata = metadata;
     this.kind = kind;
     this.name = name;
@@ -101,7 +110,9 @@ public final class ConsumerRegistration {
           return metadata.commit(
               List.of(
                   Tables.CONSUMERS.put(
-                      key, new ConsumerProgress(kind, name, rewound), current.version()),
+                      key,
+                      new ConsumerProgress(kind, name, rewound, current.value().outputId()),
+                      current.version()),
                   Tables.RETENTION.put(
                       Tables.SINGLETON_KEY, retention.value(), retention.version())));
         });
@@ -110,6 +121,13 @@ public final class ConsumerRegistration {
   /** Stops retaining {@code partitions} for this consumer. */
   public CompletableFuture<ConsumerProgress> releasePartitions(Collection<Integer> partitions) {
     return updatePartitions(stored -> partitions.forEach(stored::remove));
+  }
+
+  public ConflictException describeOtherOutput() {
+    return new ConflictException(
+        "consumer \""
+            + name
+            + "\" is registered with another output; choose another name, or remove that consumer first");
   }
 
   private CommitPlan<ConsumerProgress> planRegistration(
@@ -121,12 +139,20 @@ public final class ConsumerRegistration {
       registered.putIfAbsent(
           partition, new PartitionProgress(retention.value().startOf(partition), List.of()));
     }
-    ConsumerProgress progress = new ConsumerProgress(kind, name, registered);
+    ConsumerProgress progress = claimEntry(current.value(), registered);
     return new CommitPlan<>(
         List.of(
             Tables.CONSUMERS.put(key, progress, current.version()),
             Tables.RETENTION.put(Tables.SINGLETON_KEY, retention.value(), retention.version())),
         progress);
+  }
+
+  private ConsumerProgress claimEntry(
+      ConsumerProgress current, Map<Integer, PartitionProgress> partitions) {
+    if (!current.acceptsOutput(outputId)) {
+      throw describeOtherOutput();
+    }
+    return new ConsumerProgress(kind, name, partitions, outputId);
   }
 
   private CompletableFuture<ConsumerProgress> updatePartitions(
@@ -136,14 +162,12 @@ public final class ConsumerRegistration {
             Tables.CONSUMERS,
             key,
             current -> {
-              Map<Integer, PartitionProgress> partitions =
-                  new TreeMap<>(
-                      current
-                          .orElseThrow(
-                              () -> new ConflictException("consumer " + key + " is not registered"))
-                          .partitions());
+              ConsumerProgress entry =
+                  current.orElseThrow(
+                      () -> new ConflictException("consumer " + key + " is not registered"));
+              Map<Integer, PartitionProgress> partitions = new TreeMap<>(entry.partitions());
               update.accept(partitions);
-              return new ConsumerProgress(kind, name, partitions);
+              return claimEntry(entry, partitions);
             })
         .thenCompose(stored ->
             kind == ConsumerProgress.Kind.USER
