@@ -1,11 +1,15 @@
 package dev.baton.node;
 
+import dev.baton.common.EventLoop;
+import dev.baton.common.Futures;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the wall clocks of the controllers, which are in three zones. Thread-safe. */
@@ -28,5 +32,32 @@ public final class WallClocks {
         .filter(node -> node.role() == Role.CONTROLLER)
         .map(node -> rpc.call(node.rpcEndpoint(), METHOD, node.name(), TIMEOUT_MS))
         .toList();
+  }
+
+  /**
+   * Completes with the greatest offset from the monotonic clock of {@code loop} that a majority of
+   * the clocks has reached, unless too few of {@code calls}, which began at {@code startMs},
+   * answer.
+   */
+  public static CompletableFuture<Optional<Long>> measureMajorityOffsetMs(
+      List<CompletableFuture<Long>> calls, EventLoop loop, long startMs) {
+    return Futures.collectAll(
+            calls.stream().map(call -> measureOffsetMs(call, loop, startMs)).toList())
+        .thenApply(offsetsMs ->
+            offsetsMs.stream()
+                .flatMap(Optional::stream)
+                .sorted(Comparator.reverseOrder())
+                .skip(offsetsMs.size() / 2)
+                .findFirst());
+  }
+
+  private static CompletableFuture<Optional<Long>> measureOffsetMs(
+      CompletableFuture<Long> call, EventLoop loop, long startMs) {
+    return call.handle((wallClockMs, failure) -> {
+      long nowMs = loop.monotonicMs();
+      return failure == null && nowMs - startMs < OffsetHistory.TOLERANCE_MS
+          ? Optional.of(wallClockMs - nowMs)
+          : Optional.empty();
+    });
   }
 }

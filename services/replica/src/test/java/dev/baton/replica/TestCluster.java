@@ -26,6 +26,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
+import dev.baton.node.WallClocks;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.transport.rpc.RpcRouter;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -91,6 +93,18 @@ public final class TestCluster implements RpcClient {
         null,
         router,
         new NodeHealth());
+  }
+
+  /** Registers a controller that reports {@code wallClockMs}. */
+  public void connectController(String name, LongSupplier wallClockMs) {
+    Router router = new Router();
+    router.addMethod(
+        WallClocks.METHOD, _ -> CompletableFuture.completedFuture(wallClockMs.getAsLong()));
+    routers.put(name, router);
+    putEntry(
+        Tables.NODES,
+        name,
+        new NodeInfo(name, Role.CONTROLLER, name, new Endpoint(name, 1), "", null));
   }
 
   public void setFeatureLevel(int level) {

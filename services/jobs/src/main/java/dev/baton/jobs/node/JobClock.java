@@ -2,13 +2,11 @@ package dev.baton.jobs.node;
 
 import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
-import dev.baton.common.Futures;
 import dev.baton.common.RepeatedStep;
 import dev.baton.jobs.state.Commit;
 import dev.baton.jobs.state.JobRecord;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Deque;
+import dev.baton.node.OffsetHistory;
+import dev.baton.node.WallClocks;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +20,6 @@ import java.util.stream.Stream;
 final class JobClock {
   private static final long SAMPLE_INTERVAL_MS = 10_000;
   private static final long FIRST_SAMPLE_RETRY_MS = 500;
-
-  /** The largest error of a sample. A larger step between two samples is a jump. */
-  private static final long TOLERANCE_MS = 3_000;
-
-  /** A jump ahead of the monotonic clock counts only once it has lasted this long. */
-  private static final long JUMP_DELAY_MS = 3_600_000;
 
   private static final long MIN_REPORTED_JUMP_MS = 60_000;
 
@@ -85,56 +77,15 @@ final class JobClock {
         context.features().isEnabled(Feature.WALL_CLOCKS)
             ? context.controllerClocks().get()
             : List.of();
-    return Futures.collectAll(calls.stream().map(call -> measureOffsetMs(call, startMs)).toList())
-        .thenAcceptAsync(this::addSamples, loop);
+    return WallClocks.measureMajorityOffsetMs(calls, loop, startMs)
+        .thenAcceptAsync(offsetMs -> addSamples(offsetMs, calls.isEmpty()), loop);
   }
 
-  private CompletableFuture<Optional<Long>> measureOffsetMs(
-      CompletableFuture<Long> call, long startMs) {
-    return call.handle((wallClockMs, failure) -> {
-      long nowMs = loop.monotonicMs();
-      return failure == null && nowMs - startMs < TOLERANCE_MS
-          ? Optional.of(wallClockMs - nowMs)
-          : Optional.empty();
-    });
-  }
-
-  private void addSamples(List<Optional<Long>> controllerOffsetsMs) {
+  private void addSamples(Optional<Long> majorityOffsetMs, boolean hasOnlyOwnClock) {
     long nowMs = loop.monotonicMs();
-    Optional<Long> majorityOffsetMs =
-        controllerOffsetsMs.stream()
-            .flatMap(Optional::stream)
-            .sorted(Comparator.reverseOrder())
-            .skip(controllerOffsetsMs.size() / 2)
-            .findFirst();
     majorityOffsetMs.ifPresent(offsetMs -> majorityOffsets.addSample(nowMs, offsetMs));
-    if (majorityOffsetMs.isPresent() || controllerOffsetsMs.isEmpty()) {
+    if (majorityOffsetMs.isPresent() || hasOnlyOwnClock) {
       ownOffsets.addSample(nowMs, loop.wallClockMs() - loop.monotonicMs());
-    }
-  }
-
-  /** The recent differences between a wall clock and this node's monotonic clock. */
-  private static final class OffsetHistory {
-    private record Sample(long timeMs, long offsetMs) {}
-
-    private final Deque<Sample> samples = new ArrayDeque<>();
-
-    boolean isEmpty() {
-      return samples.isEmpty();
-    }
-
-    void addSample(long nowMs, long offsetMs) {
-      samples.removeIf(sample -> sample.timeMs() < nowMs - JUMP_DELAY_MS);
-      samples.add(new Sample(nowMs, offsetMs));
-    }
-
-    long getLatestOffsetMs() {
-      return samples.getLast().offsetMs();
-    }
-
-    long getTrustedOffsetMs() {
-      long minOffsetMs = samples.stream().mapToLong(Sample::offsetMs).min().orElseThrow();
-      return getLatestOffsetMs() - minOffsetMs <= TOLERANCE_MS ? getLatestOffsetMs() : minOffsetMs;
     }
   }
 }

@@ -55,7 +55,7 @@ final class LogRefill {
                                     UnflushedBatches.startAt(checkpoint)
                                         .appendResult(result)
                                         .listBlocks(),
-                                    context.loop().wallClockMs()))
+                                    context.clock().getArrivalTimeMs()))
                     .thenApply(_ -> result));
     context
         .loop()

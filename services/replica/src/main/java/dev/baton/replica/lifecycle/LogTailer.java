@@ -274,7 +274,10 @@ final class LogTailer {
                 () ->
                     written.set(
                         UnsyncedFiles.writeBlocks(
-                            files, flushed.listBlocks(), merger, loop.wallClockMs())));
+                            files,
+                            flushed.listBlocks(),
+                            merger,
+                            context.clock().getArrivalTimeMs())));
     runningFlush =
         writing.thenCompose(_ ->
             DiskTask.submitTask(

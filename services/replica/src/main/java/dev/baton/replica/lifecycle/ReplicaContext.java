@@ -15,6 +15,7 @@ record ReplicaContext(
     ProgressPublisher publisher,
     Peers peers,
     RecordedDecisions decisions,
+    RetentionClock clock,
     CopyAdmission admission,
     ReplicaMetrics metrics) {
   EventLoop loop() {

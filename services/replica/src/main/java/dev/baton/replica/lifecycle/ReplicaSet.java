@@ -78,6 +78,7 @@ public final class ReplicaSet implements Shards {
             new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
             new Peers(node.cluster(), nodeName),
             new RecordedDecisions(node.cluster()),
+            new RetentionClock(node.cluster(), loop),
             new CopyAdmission(loop, settings, replicas.values()),
             new ReplicaMetrics(node.cluster().meters()));
     storage =
@@ -183,6 +184,7 @@ public final class ReplicaSet implements Shards {
       return;
     }
     loop.schedule(TICK_MS, this::runTick);
+    context.clock().startDueWork();
     int placementCount = 0;
     for (int partition = 0; partition < cluster.partitionCount(); partition++) {
       Optional<Placement> placement = placements.getValue(partition);

@@ -3,7 +3,6 @@ package dev.baton.replica.lifecycle;
 import dev.baton.common.EventLoop;
 import dev.baton.common.RepeatedStep;
 import dev.baton.replica.file.HistoryStarts;
-import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.ShardWriter;
 import java.io.IOException;
@@ -19,9 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * drives the {@link SizeEnforcer}. Confined to the loop.
  */
 final class RetentionEnforcer {
-  /** A reading of a writer's clock, and this process's monotonic time when it was first seen. */
-  private record WriterClock(long appendTimeMs, long seenAtMs) {}
-
   private static final long INTERVAL_MS = 1_000;
   private static final long SIZE_INTERVAL_MS = 5_000;
 
@@ -33,7 +29,6 @@ final class RetentionEnforcer {
   private final RepeatedStep publication;
   private final RepeatedStep step;
   private final RepeatedStep sizeStep;
-  private final Map<Integer, WriterClock> writerClocks = new HashMap<>();
 
   /** Works on {@code replicas}, which is a live view. */
   RetentionEnforcer(
@@ -69,7 +64,8 @@ final class RetentionEnforcer {
         .forEach(shard ->
             shard
                 .findManifest()
-                .ifPresent(manifest -> timesMs.put(shard, estimateTimeMs(manifest))));
+                .ifPresent(
+                    manifest -> timesMs.put(shard, context.clock().getExpiryTimeMs(manifest))));
     AgreedLimits.Snapshot used = limits.takeSnapshot();
     Map<Integer, HistoryStarts> planned = new TreeMap<>();
     return DiskTask.submitTask(
@@ -109,19 +105,5 @@ final class RetentionEnforcer {
     } finally {
       shards.values().forEach(shard -> shard.files().close());
     }
-  }
-
-  /**
-   * Takes the earlier of this node's time and the writer's, so that one wrong clock deletes
-   * nothing.
-   */
-  private long estimateTimeMs(Manifest manifest) {
-    WriterClock clock = writerClocks.get(manifest.partition());
-    if (clock == null || clock.appendTimeMs() != manifest.lastAppendTimeMs()) {
-      clock = new WriterClock(manifest.lastAppendTimeMs(), loop.monotonicMs());
-      writerClocks.put(manifest.partition(), clock);
-    }
-    return Math.min(
-        loop.wallClockMs(), clock.appendTimeMs() + loop.monotonicMs() - clock.seenAtMs());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Decides which events of a node's replicas have expired, and at feature level 1 which files exceed
@@ -27,7 +28,7 @@ record RetentionPolicy(ReplicaSettings settings) {
   /**
    * One placed replica during a decision.
    *
-   * @param timeMs the present time, as far as both this node's clock and the writer's confirm it
+   * @param timeMs see {@link RetentionClock#getExpiryTimeMs}
    */
   record Shard(FileSet files, IntFunction<EventFilter> filters, long timeMs) {
     long getStart(int environmentId) {
@@ -42,6 +43,9 @@ record RetentionPolicy(ReplicaSettings settings) {
   private static final int STEPS_PER_RETENTION = 16;
 
   private static final long MAX_STEP_MS = 3_600_000;
+
+  /** A date that is further in the future is wrong. */
+  private static final long MAX_CLOCK_SKEW_MS = 60_000;
 
   /**
    * Returns the starts that must rise, by partition. {@code environments} are those that have
@@ -102,18 +106,26 @@ record RetentionPolicy(ReplicaSettings settings) {
     Map<Integer, Long> ends = new TreeMap<>();
     if (settings.maxAgeMs() > 0) {
       shards.forEach((partition, shard) ->
-          ends.put(partition, findFileEnd(shard, shard.timeMs() - settings.maxAgeMs())));
+          ends.put(
+              partition, findExpiredEnd(shard, List.of(), shard.timeMs() - settings.maxAgeMs())));
       ends.values().removeIf(end -> end == 0);
     }
     return ends;
   }
 
-  /** Returns the end of the last file that arrived before {@code cutoffMs}, or 0. */
-  private static long findFileEnd(Shard shard, long cutoffMs) {
-    return shard.files().manifest().files().stream()
-        .map(FileInfo::content)
-        .filter(content -> content.arrivalTimeMs() < cutoffMs)
-        .mapToLong(FileInfo.Content::endSequence)
+  /**
+   * Returns the end of the longest prefix whose files and {@code arrivals} are all before {@code
+   * cutoffMs}, or 0, so that one early date expires nothing before it. Future dates are ignored.
+   */
+  private static long findExpiredEnd(Shard shard, List<Arrival> arrivals, long cutoffMs) {
+    Stream<Arrival> fileEnds =
+        shard.files().manifest().files().stream()
+            .map(file -> new Arrival(file.content().arrivalTimeMs(), file.content().endSequence()));
+    return Stream.concat(fileEnds, arrivals.stream())
+        .filter(arrival -> arrival.timeMs() <= shard.timeMs() + MAX_CLOCK_SKEW_MS)
+        .sorted(Comparator.comparingLong(Arrival::endSequence))
+        .takeWhile(arrival -> arrival.timeMs() < cutoffMs)
+        .mapToLong(Arrival::endSequence)
         .max()
         .orElse(0);
   }
@@ -125,11 +137,7 @@ record RetentionPolicy(ReplicaSettings settings) {
       long retentionMs = TimeUnit.SECONDS.toMillis(limits.retentionSeconds());
       long stepMs = Math.clamp(retentionMs / STEPS_PER_RETENTION, 1, MAX_STEP_MS);
       long cutoffMs = shard.timeMs() / stepMs * stepMs - retentionMs;
-      long end =
-          shard.files().manifest().arrivals().stream()
-              .filter(arrival -> arrival.timeMs() < cutoffMs)
-              .mapToLong(Arrival::endSequence)
-              .reduce(findFileEnd(shard, cutoffMs), Math::max);
+      long end = findExpiredEnd(shard, shard.files().manifest().arrivals(), cutoffMs);
       start =
           shard.files().mayHaveEvents(environment.id(), new SequenceRange(start, end))
               ? end

@@ -19,8 +19,8 @@ abstract class ReplicaScenario {
   static final ReplicaSettings UNLIMITED = new ReplicaSettings(0, 0);
 
   final Simulation simulation = new Simulation(1);
-  final InMemoryPartitionedLog log =
-      new InMemoryPartitionedLog(new SimulatedProcess(simulation, "log"));
+  final SimulatedProcess writerProcess = new SimulatedProcess(simulation, "log");
+  final InMemoryPartitionedLog log = new InMemoryPartitionedLog(writerProcess);
   TestCluster cluster = new TestCluster("first", 1);
 
   SimulatedQueryNode startNode(String name, ReplicaSettings settings) {
