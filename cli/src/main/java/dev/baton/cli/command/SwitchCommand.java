@@ -135,6 +135,7 @@ public final class SwitchCommand {
                 switches,
                 "id",
                 "state",
+                "goal",
                 "sources",
                 "target",
                 "moved_count",

@@ -54,6 +54,9 @@ final class SwitchProgress {
     int movedCount = view.path("moved_count").asInt() - leftCount;
     int totalCount = view.path("total_count").asInt();
     int filledWidth = totalCount == 0 ? BAR_WIDTH : BAR_WIDTH * movedCount / totalCount;
+    boolean isRollbackPaused =
+        view.path("state").asText().equals("paused")
+            && view.path("goal").asText().equals("roll_back");
     return "Switch %s  [%s%s]  %d/%d on %s  %s%s%s%s"
         .formatted(
             view.path("id").asText(),
@@ -62,7 +65,7 @@ final class SwitchProgress {
             movedCount,
             totalCount,
             view.path("target").asText(),
-            view.path("state").asText(),
+            isRollbackPaused ? "rollback paused" : view.path("state").asText(),
             view.has("finished_at") ? " at " + view.path("finished_at").asText() : "",
             view.has("reason") ? ": " + view.path("reason").asText() : "",
             leftCount > 0 ? "; %d of its partitions have left since".formatted(leftCount) : "");

@@ -94,6 +94,8 @@ function createPanel({ name, queries }, index, signal) {
   const chart = createElement("div", { className: "chart" });
   const caption = createElement("p", { className: "muted" });
   signal.addEventListener("abort", () => removeChart(chart));
+  // The second click of a double click reaches the panel that has moved here.
+  const handleRemoval = ({ detail }) => detail <= 1 && removePanel({ name, queries }, index);
   watchAnswer({
     display: { badge, notices, contents: [chart] },
     signal,
@@ -113,9 +115,7 @@ function createPanel({ name, queries }, index, signal) {
       { className: "row centered" },
       badge,
       createLink("Open query", buildAddress("query", query)),
-      createButton("Remove", () => removePanel({ name, queries }, index), {
-        className: "remove-panel",
-      }),
+      createButton("Remove", handleRemoval, { className: "remove-panel" }),
     ),
     createElement("p", { className: "time-range" }, describeRange(query)),
     notices,

@@ -1,25 +1,35 @@
 // Composable form fields. Each is `{element, readValue}`; a disabled control reads as undefined.
-import { toDouble } from "./api.js";
+import { parseJson } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 
-/** `list` is the ID of a datalist, and `parseValue` converts the text. */
+/**
+ * `list` is the ID of a datalist. `parseValue` gets the text, and whether it was edited. By default
+ * an unedited field reads as `value`, whose line breaks a control would drop or convert.
+ */
 export function createTextField(
   label,
   value,
-  { list, parseValue = (text) => text.trim() || undefined, ...properties } = {},
+  {
+    list,
+    tagName = "input",
+    parseValue = (text, isEdited) => (isEdited ? text.trim() || undefined : value),
+    ...properties
+  } = {},
 ) {
-  const input = createElement("input", { ...properties, value: value ?? "" });
+  const input = createElement(tagName, { ...properties, value: value ?? "" });
+  const initialText = input.value;
   if (list) {
     input.setAttribute("list", list);
   }
-  return createField(label, input, () => parseValue(input.value));
+  return createField(label, input, () => parseValue(input.value, input.value !== initialText));
 }
 
 export function createNumberField(label, value, properties) {
-  return createTextField(label, value === undefined ? "" : toDouble(value), {
+  const parseNumber = (text) => (/^-?[1-9]\d*$/.test(text) ? parseJson(text) : Number(text));
+  return createTextField(label, value?.rawJSON ?? value, {
     type: "number",
     required: true,
-    parseValue: Number,
+    parseValue: (text, isEdited) => (isEdited ? parseNumber(text) : value),
     ...properties,
   });
 }

@@ -19,13 +19,23 @@ const numberFormat = new Intl.NumberFormat("en", {
   maximumSignificantDigits: 3,
   roundingPriority: "morePrecision",
 });
+const preciseFormat = new Intl.NumberFormat("en", {
+  maximumSignificantDigits: 12,
+  maximumFractionDigits: 0,
+  roundingPriority: "morePrecision",
+});
 const compactFormat = new Intl.NumberFormat("en", {
   notation: "compact",
   maximumSignificantDigits: 3,
 });
 
+/** Has more digits if a fraction, such as 0.9996, would look like an integer. */
 export function formatNumber(value) {
-  return typeof value === "number" ? numberFormat.format(value) : formatField(value);
+  if (typeof value !== "number") {
+    return formatField(value);
+  }
+  const text = numberFormat.format(value);
+  return text.includes(".") ? text : preciseFormat.format(value);
 }
 
 export function formatCompact(value) {
@@ -36,7 +46,7 @@ export function formatDuration(durationMs) {
   if (durationMs === undefined) {
     return MISSING;
   }
-  return durationMs < 1000
+  return durationMs < 999.5
     ? `${formatCompact(durationMs)} ms`
     : `${formatCompact(durationMs / 1000)} s`;
 }

@@ -44,7 +44,7 @@ export function drawAnswer(container, query, answer, onZoom) {
     drawHeatmap(container, { ...model, columns: listValues("[]").map((cells) => cells ?? []) });
     return;
   }
-  const emptyValue = /^(COUNT|SUM)/.test(query.op) ? 0 : null;
+  const emptyValue = query.op.startsWith("COUNT") ? 0 : null;
   const rows = answer.results.slice(0, COLOR_COUNT);
   const labels = shortenLabels(
     rows.map((row) => getGroup(row).map(formatGroupValue).join(", ") || calculation),

@@ -52,7 +52,7 @@ export function createBreakdownsField(breakdowns = []) {
   return createTextField("Group by", formatList(breakdowns), {
     list: "columns",
     placeholder: "Fields, comma-separated",
-    parseValue: parseNames,
+    parseValue: (text, isEdited) => (isEdited ? parseNames(text) : breakdowns),
   });
 }
 
@@ -65,8 +65,8 @@ function createFilterField(filter = { op: "=" }) {
   const value = createTextField("Value", formatOperand(filter.value), {
     placeholder: 'Text, 42, true, or "quoted, text"',
     // An unedited value keeps its type, because a rule's counts restart when its filters change.
-    parseValue: (text) =>
-      op.readValue() === filter.op && text === formatOperand(filter.value)
+    parseValue: (text, isEdited) =>
+      op.readValue() === filter.op && !isEdited && filter.value !== undefined
         ? filter.value
         : parseOperand(op.readValue(), text),
   });
@@ -94,11 +94,6 @@ function createTypeField(type) {
   return { ...field, readValue: () => field.readValue() || undefined };
 }
 
-/** Trims only what the user typed, because a stored name may begin or end with a space. */
 function createColumnField(label, name) {
-  return createTextField(label, name, {
-    list: "columns",
-    required: true,
-    parseValue: (text) => (text === name ? name : text.trim()),
-  });
+  return createTextField(label, name, { list: "columns", required: true });
 }

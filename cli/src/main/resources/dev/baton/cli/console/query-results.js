@@ -2,7 +2,7 @@
 import { buildAddress } from "./address.js";
 import { createElement, createLink, createTable, getElement, setChildren } from "./dom.js";
 import { NO_MATCH_TEXT } from "./event-list.js";
-import { formatGroupValue, formatNumber } from "./format.js";
+import { formatField, formatGroupValue, formatNumber } from "./format.js";
 import { formatBucket } from "./heatmap.js";
 import { formatCalculation } from "./query.js";
 
@@ -32,7 +32,12 @@ function createGroupTable(query, results) {
       title: field,
       getCell: (row) => createGroupCell(row.data[field]),
     })),
-    { title: calculation, isNumeric: true, getCell: (row) => formatNumber(row.data[calculation]) },
+    {
+      title: calculation,
+      isNumeric: true,
+      getCell: ({ data: { [calculation]: value } }) =>
+        createElement("span", { title: formatField(value) }, formatNumber(value)),
+    },
   ];
   if (query.breakdowns.length > 0) {
     // A plain filter converts between types and searches arrays, so it may select other groups.
@@ -81,7 +86,7 @@ function createEventsLink(query, row, mixedFields) {
   const filters = [
     ...query.filters,
     ...query.breakdowns.map((column) =>
-      buildGroupFilter(column, row.data[column], mixedFields.includes(column)),
+      buildGroupFilter(column, row, mixedFields.includes(column)),
     ),
   ];
   const link = createLink("Events", buildAddress("query", { ...query, filters, breakdowns: [] }));
@@ -90,7 +95,8 @@ function createEventsLink(query, row, mixedFields) {
   return link;
 }
 
-function buildGroupFilter(column, value, needsType) {
+function buildGroupFilter(column, { data, sources }, needsType) {
+  const value = data[column];
   if (value === null || value === undefined) {
     return { column, op: "does-not-exist" };
   }
@@ -100,7 +106,7 @@ function buildGroupFilter(column, value, needsType) {
   return {
     column,
     op: "=",
-    value: isNested ? JSON.stringify(value) : value,
+    value: isNested ? sources[column] : value,
     type: needsType && !isNonFinite ? getValueType(value) : undefined,
   };
 }

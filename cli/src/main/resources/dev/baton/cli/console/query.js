@@ -1,5 +1,5 @@
 // A query as the address and the dashboards store it, and its requests.
-import { callApi } from "./api.js";
+import { callApi, parseJson, parseShallowJson } from "./api.js";
 import { describeFilters } from "./filter-text.js";
 import { formatDateTimeSeconds } from "./format.js";
 
@@ -15,6 +15,8 @@ export const RANGE_LABELS = {
   604800: "Last 7 days",
 };
 const BUCKET_COUNT = 60;
+/** The answer, its results, a row, and its data. */
+const ROW_DATA_DEPTH = 4;
 const DEFAULT_QUERY = {
   dataset: ALL_DATASETS,
   op: "COUNT",
@@ -48,7 +50,7 @@ export async function loadAggregation(query, nowMs, signal, { alignsRange = fals
     alignsRange && query.end_time === undefined
       ? { filters: query.filters, time_range: query.time_range, align_range: true }
       : buildScope(query, nowMs);
-  const answer = await callApi("POST", path, { ...scope, ...specification }, signal);
+  const answer = await callApi("POST", path, { ...scope, ...specification }, signal, parseAnswer);
   const { start_time, end_time } = scope.align_range ? answer : scope;
   return { ...answer, startTime: start_time, endTime: end_time, granularity };
 }
@@ -63,8 +65,9 @@ export function formatCalculation({ op, column }) {
   return column ? `${op}(${column})` : op;
 }
 
+/** An option would collapse repeated spaces, unless they are non-breaking. */
 export function formatDataset(name) {
-  return name === ALL_DATASETS ? "all datasets" : name;
+  return name === ALL_DATASETS ? "all datasets" : name.replace(/ (?= )/g, "\u00a0");
 }
 
 /** Describes the events that a query or rule covers, and their grouping. */
@@ -80,6 +83,15 @@ export function describeRange({ time_range, end_time }) {
   return end_time === undefined
     ? (RANGE_LABELS[time_range] ?? `Last ${time_range} s`)
     : `Fixed range: ${time_range} s until ${formatDateTimeSeconds(end_time * 1000)}`;
+}
+
+/** Adds `sources` to each result, because a filter compares an array or object as its text. */
+function parseAnswer(text) {
+  const answer = parseJson(text);
+  parseShallowJson(text, ROW_DATA_DEPTH).results?.forEach((row, index) => {
+    answer.results[index].sources = row.data;
+  });
+  return answer;
 }
 
 function buildScope({ filters, time_range, end_time }, nowMs) {

@@ -83,7 +83,7 @@ export function createSloFields(slo) {
 function createCommonFields({ id, name, description, dataset, frequency = 60 }) {
   return {
     name: createTextField("Name", name, { required: true }),
-    description: createTextField("Description", description),
+    description: createTextField("Description", description, { tagName: "textarea" }),
     dataset: createTextField("Dataset", dataset, {
       list: "dataset-names",
       required: true,

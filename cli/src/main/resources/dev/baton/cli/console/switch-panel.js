@@ -68,14 +68,14 @@ export function renderSwitchPanel(status) {
   const onTargetCount = view.moved_count - (view.left_count ?? 0);
   setBadge(
     "switch-state",
-    formatState(view.state),
+    view.state === "paused" && view.goal === "roll_back"
+      ? "rollback paused"
+      : formatState(view.state),
     hasChanged ? "neutral" : STATE_TONES[view.state],
   );
   getElement("switch-count").textContent = `${onTargetCount} / ${view.total_count}`;
   getElement("switch-summary").textContent = [
-    hasChanged
-      ? `still on ${view.target}: ${view.left_count} have left it since the switch from ${view.sources.join(", ")}.`
-      : `moved from ${view.sources.join(", ")} to ${view.target}.`,
+    describeProgress(view),
     view.finished_at ? `Finished ${formatDateTimeSeconds(view.finished_at)}.` : "",
   ].join(" ");
   getElement("switch-reason").textContent = view.reason;
@@ -85,6 +85,15 @@ export function renderSwitchPanel(status) {
     className: getClusterColor(status, view.target),
   });
   renderActions(view, status.log_clusters);
+}
+
+function describeProgress({ goal, finished_at, left_count, sources, target }) {
+  if (goal === "roll_back" && !finished_at) {
+    return `still on ${target}: the rollback returns them to ${sources.join(", ")}.`;
+  }
+  return left_count > 0
+    ? `still on ${target}: ${left_count} have left it since the switch from ${sources.join(", ")}.`
+    : `moved from ${sources.join(", ")} to ${target}.`;
 }
 
 function renderActions(view, logClusters) {

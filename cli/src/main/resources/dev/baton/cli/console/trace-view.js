@@ -11,7 +11,7 @@ import { buildTraceRows } from "./trace-tree.js";
 const MAX_INDENT_DEPTH = 12;
 
 export function showTrace({ id }, signal) {
-  const path = `/1/traces/${encodeURIComponent(id.trim())}`;
+  const path = `/1/traces/${encodeURIComponent(id)}`;
   getElement("trace-title").textContent = `Trace ${id}`;
   getElement("reload-trace").onclick = () => openView("trace", { id });
   for (const elementId of ["trace-summary", "trace-warning", "waterfall"]) {
@@ -91,6 +91,6 @@ function getStartMs({ time }) {
 }
 
 function getDurationMs({ data }) {
-  const durationMs = toDouble(data.duration_ms);
+  const durationMs = toDouble(data.duration_ms ?? undefined);
   return Number.isFinite(durationMs) && durationMs >= 0 ? durationMs : undefined;
 }

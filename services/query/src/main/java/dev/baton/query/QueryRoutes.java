@@ -83,9 +83,11 @@ final class QueryRoutes {
 
   private static Coordinator.Query parseTraceLookup(
       HttpRequest request, Environment environment, long nowMs) {
-    String id = request.pathParameter("id").strip();
+    String rawId = request.pathParameter("id");
+    String id = rawId.strip();
     Filter filter =
-        new Filter("trace.trace_id", FilterOperator.IN, List.of(id, id.toLowerCase(Locale.ROOT)));
+        new Filter(
+            "trace.trace_id", FilterOperator.IN, List.of(id, id.toLowerCase(Locale.ROOT), rawId));
     return createQuery(
         environment,
         parseConsistency(request),

@@ -98,7 +98,7 @@ final class ProblemList {
           partitions.stream().filter(view -> source.name().equals(view.evacuatedFrom())).toList();
       if (!source.retired() && !evacuated.isEmpty()) {
         problems.add(
-            "log cluster %1$s was evacuated, which moved %2$s to %3$s; once it is healthy, run baton switch start %1$s or resume a paused switch; if it is gone, run baton log-cluster retire %1$s and register a new fallback"
+            "log cluster %1$s was evacuated, which moved %2$s to %3$s; once it is healthy, run baton switch start %1$s, or resume a paused switch whose target it is; if it is gone, run baton log-cluster retire %1$s and register a new fallback"
                 .formatted(
                     source.name(),
                     Messages.describePartitions(

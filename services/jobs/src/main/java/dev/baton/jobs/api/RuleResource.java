@@ -97,11 +97,12 @@ public final class RuleResource {
   }
 
   private HttpResponse getRule(Environment environment, HttpRequest request) {
+    boolean requiresStatus = !"false".equalsIgnoreCase(request.queryParameter("require_status"));
     Optional<RuleStatus> found;
     try {
       found = statusClient.findStatus(environment.id(), getRuleId(request));
     } catch (UnavailableException e) {
-      if (!"false".equalsIgnoreCase(request.queryParameter("require_status"))) {
+      if (requiresStatus) {
         throw new UnavailableException(
             e.getMessage() + "; add require_status=false to read only the definition", e);
       }
@@ -110,8 +111,21 @@ public final class RuleResource {
     RuleStatus status =
         found
             .filter(candidate -> isAddressedBy(candidate.rule(), request))
+            .filter(candidate -> requiresStatus || !isSuperseded(environment, candidate.rule()))
             .orElseGet(() -> RuleStatus.createPending(requireRule(environment, request)));
     return HttpResponse.ofJson(200, addWarnings(environment, status.rule(), describeRule(status)));
+  }
+
+  /** Returns false while the controllers are down, so that the rule stays readable. */
+  private boolean isSuperseded(Environment environment, Rule applied) {
+    try {
+      return store
+          .findRule(environment, applied.id())
+          .filter(stored -> stored.revision() == applied.revision())
+          .isEmpty();
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   private HttpResponse replaceRule(Environment environment, HttpRequest request) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.cli.local.LocalOptions;
 import dev.baton.client.ApiClient;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
+import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.testing.harness.Browser;
 import dev.baton.testing.harness.ProcessCluster;
@@ -37,6 +39,12 @@ class CustomerConsoleIT {
   private static final String QUERY_NODE = "query-3";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** For rules that never fire. */
+  private static final String RECIPIENTS =
+      """
+      [{"type": "webhook", "target": "http://user:secret@127.0.0.1:1/a?b=c"}, {"type": "alertmanager", "target": "HTTP://127.0.0.1:1"}]\
+      """;
+
   @RegisterExtension static final ProcessCluster CLUSTER = new ProcessCluster();
 
   private static int environmentCount;
@@ -46,7 +54,11 @@ class CustomerConsoleIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    CLUSTER.startCluster(new LocalOptions().setPartitionCount(2).setIngestNodeCount(1));
+    CLUSTER.startCluster(
+        new LocalOptions()
+            .setPartitionCount(2)
+            .setIngestNodeCount(1)
+            .setWebhookAllow(List.of("127.0.0.1/32")));
   }
 
   @BeforeEach
@@ -346,6 +358,151 @@ class CustomerConsoleIT {
     browser.waitForCount(".stale #results", 1);
   }
 
+  @Test
+  void editOfOneFieldChangesNothingElseAndKeepsTheCounts() {
+    String filters =
+        """
+        [{"column": "duration_ms", "op": "<", "value": 500.0}, {"column": " a\\nb", "op": "not-in", "value": [1.0, "x"]}]\
+        """;
+    String common =
+        """
+        "name": " padded ", "description": "first\\r\\nsecond\\n", "frequency": 60\
+        """;
+    String trigger =
+        createRule(
+            "triggers",
+            """
+            {%s, "query": {"filters": %s}, "threshold": {"op": ">", "value": 9007199254740993}, "recipients": %s}\
+            """
+                .formatted(common, filters, RECIPIENTS));
+    String slo =
+        createRule(
+            "slos",
+            """
+            {%s, "good_filters": %s, "target_per_million": 999001, "burn_alerts": [
+             {"alert_type": "exhaustion_time", "exhaustion_minutes": 5, "budget_rate_window_minutes": 7, "recipients": %s}]}\
+            """
+                .formatted(common, filters, RECIPIENTS));
+    sendEvents("api", List.of(Map.of("duration_ms", 1)));
+    browser.waitForText("#triggers", "Matched events: 1");
+    browser.waitForText("#slos", "1 of 1 good");
+
+    for (String path : List.of(trigger, slo)) {
+      ObjectNode expected = readRule(path).put("frequency", 30);
+      browser.clickElement("#edit-rule-" + expected.get("id").asText());
+      browser.typeText("#rule-dialog[open] [name=frequency]", "30");
+      saveRule();
+      assertThat(readRule(path)).isEqualTo(expected);
+    }
+
+    ObjectNode expected = readRule(trigger);
+    expected.withObject("/query/filters/0").put("op", "<=").put("value", 500);
+    expected.withArray("recipients").remove(0);
+    browser.clickElement("#triggers button");
+    browser.clickElement("#rule-dialog[open] [name=calculations] ~ [name=filters] [value='<=']");
+    browser.clickElement("[name=recipients] .field-item button");
+    saveRule();
+    assertThat(readRule(trigger).retain("query", "recipients"))
+        .isEqualTo(expected.retain("query", "recipients"));
+  }
+
+  @Test
+  void editKeepsAChangeThatWasSavedWhileItsDialogWasOpen() {
+    String path =
+        createRule(
+            "triggers",
+            """
+            {"name": "slow", "query": {}, "threshold": {"op": ">", "value": 800}}\
+            """);
+    browser.clickElement("#triggers button");
+    browser.typeText("#rule-dialog[open] [name=description]", "edited");
+    ObjectNode expected = readRule(path);
+    expected.withObject("threshold").put("value", 900);
+    connectQuery().put(path, expected);
+    saveRule();
+
+    assertThat(readRule(path)).isEqualTo(expected.put("description", "edited"));
+  }
+
+  @Test
+  void showsValuesAsTheyAreStored() {
+    sendEvents(
+        "my  svc",
+        List.of(
+            Map.of(
+                "tags",
+                List.of(1.0, 2.5),
+                "ratio",
+                0.9996,
+                "trace.trace_id",
+                " ab ",
+                "duration_ms",
+                999.7),
+            Map.of("tags", Json.MAPPER.createObjectNode().put("b", "]").put("2", 1.5))));
+    browser.typeText("[name=breakdowns]", "tags\n");
+    for (int row = 1; row <= 2; row++) {
+      browser.waitForCount("#results a", 2);
+      browser.clickElement("#results tr:nth-child(" + row + ") a");
+      browser.waitForCount("#events details", 1);
+      browser.navigateBack();
+      browser.waitForCount("#events details", 2);
+    }
+    browser.waitForText("#events strong", "my  svc");
+
+    browser.clickElement("[name=op] [value=SUM]");
+    browser.typeText("[name=column]", "ratio\n");
+    browser.waitForText("#results", "0.9996");
+    assertThat(
+            browser.executeScript(
+                """
+                return import("/console/chart.js").then(({getChartModel}) =>
+                    getChartModel(document.querySelector("#chart")).data.slice(1).flat().filter((value) => value !== null))\
+                """))
+        .as("the drawn sums")
+        .isEqualTo(List.of(0.9996));
+
+    browser.clickElement("#events a");
+    browser.waitForText("#waterfall", "1 s");
+  }
+
+  @Test
+  void doubleClickRemovesOnePanel() {
+    browser.executeScript(
+        "location.hash = 'dashboard=' + JSON.stringify({name: 'three', queries: [{}, {}, {}]})");
+    browser.waitForCount(".remove-panel", 3);
+    browser.executeScript(
+        "[1, 2].forEach((detail) => document.querySelector('.remove-panel').dispatchEvent(new MouseEvent('click', {detail})))");
+
+    assertThat(browser.countElements(".remove-panel")).isEqualTo(2);
+  }
+
+  /** Returns the path of the rule, once it is active. */
+  private String createRule(String kind, String json) {
+    String collection = "/1/" + kind + "/api";
+    JsonNode definition = Json.parse(json.getBytes(UTF_8), JsonNode.class);
+    browser.waitForText("#" + kind, "None");
+    String path = collection + "/" + connectQuery().post(collection, definition).get("id").asText();
+    Conditions.waitUntil(
+        path + " is active", TIMEOUT, () -> readRule(path).get("active").asBoolean());
+    return path;
+  }
+
+  /** Omits the fields that change by themselves. */
+  private ObjectNode readRule(String path) {
+    ObjectNode rule =
+        (ObjectNode) Deadline.after(TIMEOUT).retryCall(() -> connectQuery().get(path));
+    return rule.remove(List.of("state", "not_found", "warnings"));
+  }
+
+  private void saveRule() {
+    browser.clickElement("#save-rule");
+    browser.waitForCount("#rule-dialog[open]", 0);
+  }
+
+  private ApiClient connectQuery() {
+    return CLUSTER.client().connectRole(ClusterFile.QUERY, environment.queryKey());
+  }
+
   private void sendEvents(String dataset, List<? extends Map<String, ?>> events) {
     // Digits below the millisecond make a resent batch a duplicate.
     String time = Instant.ofEpochSecond(Instant.now().getEpochSecond(), 1).toString();
@@ -357,9 +514,9 @@ class CustomerConsoleIT {
   }
 
   private JsonNode readTriggerQuery() {
-    ApiClient query = CLUSTER.client().connectRole(ClusterFile.QUERY, environment.queryKey());
+
     return Deadline.after(TIMEOUT)
-        .retryCall(() -> query.get("/1/triggers/__all__"))
+        .retryCall(() -> connectQuery().get("/1/triggers/__all__"))
         .requiredAt("/0/query");
   }
 
