@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.block.Block;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.replica.History;
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
@@ -142,8 +143,33 @@ final class MetricHistoryTest {
     for (int index = 0; index < values.size(); index++) {
       sendPoint(COUNTER.withValue(values.get(index)), 300 - 60 * index);
     }
-    assertAnswer(calculate("SUM", 240), "25", "point_ignored");
-    assertAnswer(calculate("SUM", 120), "15");
+    assertAnswer(calculate("SUM", 240), "25", "point_ignored", "restart_assumed");
+    assertAnswer(calculate("SUM", 120), "15", "restart_assumed");
+  }
+
+  /** The JavaScript SDK can send this, and a Collector's point of unknown age looks the same. */
+  @Test
+  @ExpectedFailure(bug = "K19", message = "expected: \"1090\".*but was: \"90\"")
+  void firstExportWithinOneClockTickCountsWithoutAnSdkAttribute() {
+    sendRisingPoints(COUNTER.withStart(600), 1000, 10, 1);
+
+    assertThat(calculate("SUM", 2 * HOUR).value()).isEqualTo("1090");
+  }
+
+  @Test
+  void sumOfALevelNamesASeriesThatMayHaveEnded() {
+    sendPointsOfAReplacedPod();
+
+    assertThat(calculate("SUM", HOUR).codes()).containsExactly("stale_series");
+    assertAnswer(calculate("SUM", 120), "100");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K20", message = "expected: \"100\".*but was: \"200\"")
+  void sumOfALevelOmitsASeriesThatHasEnded() {
+    sendPointsOfAReplacedPod();
+
+    assertThat(calculate("SUM", HOUR).value()).isEqualTo("100");
   }
 
   @Test
@@ -271,6 +297,12 @@ final class MetricHistoryTest {
             "'filters': [{'column': 'metric.unit', 'op': '=', 'value': 's'}],")) {
       assertThat(runQuery(op, column, HOUR, separation).has("warnings")).isFalse();
     }
+  }
+
+  private void sendPointsOfAReplacedPod() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "old"), 10, 20, 11);
+    sendRisingPoints(gauge.withField("pod", "new"), 10, 10, 1);
   }
 
   /** Sends a point a minute, each 10 more than the one before. The ages are in minutes. */

@@ -208,7 +208,8 @@ public final class CalculationState {
 
   /** After the last merge, adds the last value of each series of a level to its cell's sum. */
   public void resolveLevels() {
-    levels.drainValues((value, cell) -> ((SumAccumulator) accumulator).addNumber(cell, value));
+    levels.drainValues(
+        (value, cell) -> ((SumAccumulator) accumulator).addNumber(cell, value), warnings);
   }
 
   /** Returns the warnings for the added points, and for the results that were read so far. */

@@ -251,6 +251,7 @@ public final class CumulativeSeries<P> {
     P baseline = decodePoint(entries.getFirst());
     double previousProgress = format.getProgress(baseline);
     int fallCount = 0;
+    boolean assumesRestart = false;
     for (Entry entry : entries.subList(1, entries.size())) {
       P point = decodePoint(entry);
       double progress = format.getProgress(point);
@@ -260,6 +261,7 @@ public final class CumulativeSeries<P> {
       P increase = progress < baselineProgress ? null : format.subtractPoint(point, baseline);
       if (increase == null && (!hasStart || progress <= MAX_RESTART_FRACTION * baselineProgress)) {
         increase = point;
+        assumesRestart |= hasStart && entry.cell() != NO_CELL;
       }
       if (increase != null || progress >= baselineProgress) {
         baseline = point;
@@ -272,6 +274,8 @@ public final class CumulativeSeries<P> {
     }
     if (fallCount >= MIN_SEVERAL_WRITERS_FALL_COUNT) {
       warnings.addCause(Cause.SEVERAL_WRITERS);
+    } else if (assumesRestart) {
+      warnings.addCause(Cause.RESTART_ASSUMED);
     }
   }
 

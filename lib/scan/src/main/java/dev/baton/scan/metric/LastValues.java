@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public final class LastValues {
 
   /** Includes the entry that {@link #drainValues} adds. */
   private static final int ENTRY_BYTES = 224;
+
+  private static final long STALE_AGE_NS = TimeUnit.MINUTES.toNanos(5);
 
   private static final BinaryOperator<Sample> SELECT_LATER =
       BinaryOperator.maxBy(
@@ -100,7 +103,9 @@ public final class LastValues {
    * Reports and removes each value with its cell. It omits a series that has restarted: one that
    * ended before another with equal attributes started.
    */
-  public void drainValues(ObjIntConsumer<Number> onValue) {
+  public void drainValues(ObjIntConsumer<Number> onValue, MetricWarnings warnings) {
+    Map<Integer, Long> lastTimesNs = new HashMap<>();
+    samples.forEach((key, sample) -> lastTimesNs.merge(key.cell(), sample.timeNs(), Math::max));
     Map<Key, Long> lastStartsNs = new HashMap<>();
     samples
         .keySet()
@@ -109,6 +114,9 @@ public final class LastValues {
       long lastStartNs = lastStartsNs.getOrDefault(key.withoutStart(), 0L);
       if (key.startNs() == lastStartNs || sample.timeNs() > lastStartNs) {
         onValue.accept(sample.value(), key.cell());
+        if (lastTimesNs.getOrDefault(key.cell(), 0L) - sample.timeNs() > STALE_AGE_NS) {
+          warnings.addCause(MetricWarnings.Cause.STALE_SERIES);
+        }
       }
     });
     memory.addBytes(-(long) ENTRY_BYTES * samples.size());

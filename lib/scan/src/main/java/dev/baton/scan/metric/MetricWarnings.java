@@ -22,6 +22,10 @@ public final class MetricWarnings {
         "has a series that seems to be new, so the total of its first point is counted. If the series is older, the result is too high."),
     POINT_IGNORED(
         "has a point that contradicts the previous one of its series without a restart. No increase is counted for it."),
+    RESTART_ASSUMED(
+        "has a total that fell by a tenth or more without a new start time. It counts as a restart; if it was none, the result is too high."),
+    STALE_SERIES(
+        "has a series whose last point is over 5 minutes older than that of another. If it has ended, the sum is too high; use a shorter range or time bucket."),
     SEVERAL_WRITERS(
         "has a series that fell three times or more, so several processes probably write it, and the result is wrong. Give each its own service.instance.id."),
     INVALID_HISTOGRAM(

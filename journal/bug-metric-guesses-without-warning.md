@@ -1,0 +1,15 @@
+# K19, K20: Metric answers rested on guesses that they did not report
+
+A model reviewing the documented limits found that one or two large falls under one start time counted as restarts without a warning, and that `SUM` of a gauge added the
+last values of ended series without one.
+
+These answers now have the warnings `restart_assumed` and `stale_series`. Only the coordinator adds them, so no format changes.
+
+The values themselves cannot be corrected, because in each case two histories give equal points:
+
+- A first point that starts at its own time is an SDK's first export, or OTLP's mark of a total of unknown age. Counting it adds a lifetime total in the second case. Without
+  `telemetry.sdk.language`, nothing separates them: millisecond times and a small first total occur in both.
+- A fall is a restart, or a second writer.
+- A silent series has ended, or is late or slower. Omitting it after a timeout would make the sum too low in the second case.
+
+Tests in `MetricHistoryTest`: `onlyALargeFallIsARestart` and `sumOfALevelNamesASeriesThatMayHaveEnded` failed before. Two further tests are expected to fail.
