@@ -1,7 +1,10 @@
 package dev.baton.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.baton.common.ExpectedFailure;
+import dev.baton.common.MemoryPool;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +20,23 @@ final class ExtractionMemoryTest {
       assertThat(large.join(Duration.ofMillis(200))).isFalse();
     }
     assertThat(large.join(Duration.ofMinutes(1))).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K39", message = "bytes that an extraction may allocate")
+  void extractionStaysWithinItsPool() {
+    long poolBytes = MemoryPool.NESTED_FIELDS.limitBytes();
+    long grantedBytes = 0;
+    try (ExtractionMemory memory = new ExtractionMemory(1, MAX_TEXT_BYTES, () -> {})) {
+      while (grantedBytes <= poolBytes
+          && catchThrowable(() -> memory.reserveText(1 << 20)) == null) {
+        grantedBytes += 1 << 20;
+      }
+    }
+
+    assertThat(grantedBytes)
+        .as("bytes that an extraction may allocate")
+        .isLessThanOrEqualTo(poolBytes);
   }
 
   private static Thread startExtraction(int textBytes) {

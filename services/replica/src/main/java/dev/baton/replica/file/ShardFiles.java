@@ -86,6 +86,10 @@ public final class ShardFiles {
     return Optional.ofNullable(current).flatMap(FileSet::findUnmergedFile);
   }
 
+  public boolean hasUnlistedFiles() {
+    return !unlistedFiles.isEmpty();
+  }
+
   /** Returns the latest damage that is neither repaired nor accepted. */
   public Optional<String> findDamage() {
     return Optional.ofNullable(damage);

@@ -12,6 +12,7 @@ import dev.baton.replica.file.ShardRepair;
 import dev.baton.replica.file.ShardWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -115,13 +116,33 @@ final class ReplicaRecovery {
 
   /** Opens the files of an unplaced replica, so that peers can read them. */
   CompletableFuture<Void> serveFiles() {
-    return submitTask(() -> {
-      files.loadFiles();
-      repair.deleteLossRequest();
-      if (files.findManifest().filter(manifest -> !manifest.isComplete()).isPresent()) {
-        repair.insertUnlistedFiles();
-      }
-    });
+    return submitTask(
+            () -> {
+              files.loadFiles();
+              repair.deleteLossRequest();
+              if (files.findManifest().filter(manifest -> !manifest.isComplete()).isPresent()) {
+                repair.insertUnlistedFiles();
+              }
+            })
+        .thenCompose(_ ->
+            files.findManifest().isEmpty() && files.hasUnlistedFiles()
+                ? peers
+                    .findCopies(peers.listPlacedNodes(partition), partition)
+                    .thenCompose(copies -> submitCopy(() -> listFilesForPeers(copies)))
+                : CompletableFuture.completedFuture(null));
+  }
+
+  /** Without a manifest, the files are listed under the checkpoint of a peer that lacks events. */
+  private void listFilesForPeers(List<Peers.Copy> copies) throws IOException {
+    Optional<Manifest> lacking =
+        copies.stream()
+            .map(Peers.Copy::manifest)
+            .filter(manifest -> !manifest.isComplete() || !manifest.findGaps().isEmpty())
+            .max(Comparator.comparing(manifest -> manifest.checkpoint().position()));
+    if (lacking.isPresent() && files.recordsHistory()) {
+      repair.skipTo(lacking.get());
+      repair.insertUnlistedFiles();
+    }
   }
 
   /**
