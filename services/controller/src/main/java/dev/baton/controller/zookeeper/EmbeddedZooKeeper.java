@@ -39,6 +39,8 @@ final class EmbeddedZooKeeper implements Service {
     storage = new DurableSnapshotLog(settings.directory(), stateFile);
     guard = new VotingGuard(stateFile, members);
     peer = new GuardedQuorumPeer(stateFile, guard, storage);
+    // ZooKeeper's shutdown needs a database, which its launcher sets only later.
+    peer.setZKDatabase(new ZKDatabase(storage));
     tasks =
         List.of(
             new PeriodicTask(

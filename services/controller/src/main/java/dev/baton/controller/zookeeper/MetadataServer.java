@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class MetadataServer implements Service {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
   private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final long VERIFICATION_INTERVAL_MS = 3_000;
   private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
 
   /** No member serves during an election, and a load balancer must not remove them all for it. */
@@ -211,21 +213,36 @@ public final class MetadataServer implements Service {
   private void runServer() {
     MemberDisk disk = new MemberDisk(settings.directory(), settings.selfIndex());
     try {
-      try {
-        runZooKeeper(disk, disk.verifyFiles());
-      } catch (CorruptDataException e) {
-        LOG.error(
-            "The metadata is damaged, and will be copied from the other controllers: {}",
-            e.getMessage());
-        damage = e.getMessage();
-        zooKeeper = null;
-        awaitIntactPeers();
-        runZooKeeper(disk, disk.quarantineFiles());
+      while (!tryRunOnOwnFiles(disk)) {
+        if (awaitIntactPeers()) {
+          runZooKeeper(disk, disk.quarantineFiles());
+          return;
+        }
       }
     } catch (Exception e) {
       if (!isClosed) {
         FatalErrors.haltProcess(e);
       }
+    }
+  }
+
+  /** Returns false if the files are damaged, or if an I/O error, which may end, hides them. */
+  private boolean tryRunOnOwnFiles(MemberDisk disk) throws Exception {
+    String previousDamage = damage;
+    try {
+      MemberState state = disk.verifyFiles();
+      damage = null;
+      runZooKeeper(disk, state);
+      return true;
+    } catch (CorruptDataException e) {
+      if (!Objects.equals(previousDamage, e.getMessage())) {
+        LOG.error(
+            "The metadata is damaged, and will be copied from the other controllers: {}",
+            e.getMessage());
+      }
+      damage = e.getMessage();
+      zooKeeper = null;
+      return false;
     }
   }
 
@@ -241,8 +258,12 @@ public final class MetadataServer implements Service {
     created.runUntilClosed();
   }
 
-  /** Every committed transaction is on a second disk, but it could be any of them. */
-  private void awaitIntactPeers() throws InterruptedException {
+  /**
+   * Every committed transaction is on a second disk, but it could be any of them. Returns false
+   * after {@link #VERIFICATION_INTERVAL_MS}.
+   */
+  private boolean awaitIntactPeers() throws InterruptedException {
+    long deadlineMs = ThreadEventLoop.readMonotonicMs() + VERIFICATION_INTERVAL_MS;
     int requiredCount = Math.max(members.memberCount(), MIN_REDUNDANT_MEMBER_COUNT) - 1;
     while (members.fetchAvailablePeers(null).stream().filter(peer -> peer.lastZxid() > 0).count()
         < requiredCount) {
@@ -250,6 +271,10 @@ public final class MetadataServer implements Service {
       if (isClosed) {
         throw new CancellationException("the metadata server has stopped");
       }
+      if (ThreadEventLoop.readMonotonicMs() >= deadlineMs) {
+        return false;
+      }
     }
+    return true;
   }
 }
