@@ -86,7 +86,7 @@ public final class Json {
     } catch (JsonMappingException e) {
       throw new InvalidInputException(describeMappingError(e), e);
     } catch (JsonProcessingException e) {
-      throw new InvalidInputException("syntax error: " + e.getOriginalMessage(), e);
+      throw new InvalidInputException("syntax error: " + describeWithoutToken(e), e);
     } catch (IOException e) {
       throw new InvalidInputException("invalid text encoding: " + e.getMessage(), e);
     }
@@ -139,9 +139,15 @@ public final class Json {
           default ->
               error.getCause() instanceof InvalidInputException cause
                   ? String.valueOf(cause.getMessage())
-                  : error.getOriginalMessage();
+                  : describeWithoutToken(error);
         };
     return path.isEmpty() ? problem : path + ": " + problem;
+  }
+
+  /** An unquoted value may be a secret. */
+  private static String describeWithoutToken(JsonProcessingException error) {
+    return String.valueOf(error.getOriginalMessage())
+        .replaceFirst("Unrecognized token '[^']*'", "Unquoted text");
   }
 
   private static String describeType(Class<?> type) {

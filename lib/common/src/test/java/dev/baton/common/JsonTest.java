@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonTest {
   enum Order {
@@ -46,5 +47,13 @@ class JsonTest {
     System.gc();
 
     assertThat(name.refersTo(null)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[{\"filters\":[hunter2]}]", "hunter2"})
+  void omitsAnUnquotedValue(String json) {
+    assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), Request[].class))
+        .hasMessageNotContaining("hunter2")
+        .hasMessageContaining("Unquoted text");
   }
 }
