@@ -53,6 +53,10 @@ final class ProblemList {
         "only one replica is fresh for",
         dataPartitions,
         view -> view.freshReplicaCount() == 1 && view.replicas().size() > 1);
+    addMatchingPartitions(
+        "a query node in another zone is needed for a second replica of",
+        dataPartitions,
+        view -> view.replicas().size() == 1);
     return this;
   }
 

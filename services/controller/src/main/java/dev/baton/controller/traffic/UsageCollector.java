@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the usage of all environments from the nodes. Thread-safe and blocking. */
 record UsageCollector(ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots, String selfName) {
@@ -57,6 +58,10 @@ record UsageCollector(ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots
             .flatMap(totals -> totals.flows().stream())
             .collect(Collectors.groupingBy(FlowTotals::environmentId));
     Map<Integer, Long> storedBytesById = sumStoredBytes(storage.join());
+    Set<Integer> measuredPartitions =
+        storage.join().stream()
+            .flatMap(report -> report.partitions().keySet().stream())
+            .collect(Collectors.toSet());
     Map<Integer, UsageCounters.Counts> countsById = new HashMap<>();
     counters
         .join()
@@ -70,7 +75,9 @@ record UsageCollector(ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots
             createView(
                 environment,
                 flowsById.getOrDefault(environment.id(), List.of()),
-                storedBytesById.getOrDefault(environment.id(), 0L),
+                measuredPartitions.containsAll(environment.partitions())
+                    ? storedBytesById.getOrDefault(environment.id(), 0L)
+                    : null,
                 countsById.getOrDefault(environment.id(), UsageCounters.Counts.ZERO)))
         .sorted(UsageView.LARGEST_FIRST)
         .toList();
@@ -130,7 +137,7 @@ record UsageCollector(ClusterAccess cluster, Supplier<ClusterSnapshot> snapshots
   private static UsageView createView(
       Environment environment,
       List<FlowTotals> flows,
-      long storedBytes,
+      @Nullable Long storedBytes,
       UsageCounters.Counts counts) {
     return new UsageView(
         environment.name(),

@@ -36,7 +36,7 @@ final class UsageMetrics {
             "acked.events",
             view -> (double) view.ackedEvents(),
             "stored.bytes",
-            view -> (double) view.storedBytes(),
+            view -> view.storedBytes() == null ? Double.NaN : view.storedBytes().doubleValue(),
             "refused.requests",
             view -> (double) view.refusedRequests(),
             "query.seconds",
@@ -60,6 +60,7 @@ final class UsageMetrics {
           .gauge()
           .register(
               usage.stream()
+                  .filter(view -> !Double.isNaN(measure.getValue().applyAsDouble(view)))
                   .sorted(Comparator.comparingDouble(measure.getValue()).reversed())
                   .limit(MAX_SERIES_PER_GAUGE)
                   .<MultiGauge.Row<?>>map(view ->

@@ -18,6 +18,7 @@ import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeStatus;
@@ -54,6 +55,18 @@ class ClusterStatusTest {
     assertThat(new String(Json.toBytes(getStatus()), UTF_8))
         .contains("password")
         .doesNotContain("secret");
+  }
+
+  @Test
+  void namesAPartitionWithASingleReplica() {
+    cluster.putEntry(
+        Tables.PLACEMENTS,
+        1,
+        new Placement(1, List.of("ingest-1"), List.of("query-1"), List.of("job-1")));
+
+    assertThat(getStatus().problems())
+        .containsExactly(
+            "a query node in another zone is needed for a second replica of partition 1");
   }
 
   @Test
