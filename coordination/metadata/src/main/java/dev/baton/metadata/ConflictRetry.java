@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Implements {@link MetadataStore#commitPlanned}. A failure of the planner is never retried. */
-record ConflictRetry<T>(MetadataStore store, Supplier<CompletableFuture<CommitPlan<T>>> planner) {
+record ConflictRetry<T>(
+    MetadataStore store, CommitGuard guard, Supplier<CompletableFuture<CommitPlan<T>>> planner) {
   static final int MAX_ATTEMPT_COUNT = 64;
   private static final Backoff BACKOFF = new Backoff(2, 200);
 
@@ -17,8 +18,8 @@ record ConflictRetry<T>(MetadataStore store, Supplier<CompletableFuture<CommitPl
     return planner
         .get()
         .thenCompose(plan ->
-            store
-                .commit(plan.changes())
+            guard
+                .runCommit(() -> store.commit(plan.changes()))
                 .thenApply(version -> new Versioned<>(plan.result(), version))
                 .exceptionallyCompose(failure ->
                     Futures.unwrapCause(failure) instanceof ConflictException conflict

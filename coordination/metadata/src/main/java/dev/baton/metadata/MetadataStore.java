@@ -84,6 +84,6 @@ public interface MetadataStore {
    */
   default <T> CompletableFuture<Versioned<T>> commitPlanned(
       Supplier<CompletableFuture<CommitPlan<T>>> planner) {
-    return new ConflictRetry<>(this, planner).runAttempt(1);
+    return new ConflictRetry<>(this, CommitGuard.getCurrent(), planner).runAttempt(1);
   }
 }

@@ -1,10 +1,13 @@
 package dev.baton.bookkeeper;
 
 import dev.baton.bookkeeper.client.LedgerStore;
+import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.bookkeeper.server.BookieSupervisor;
 import dev.baton.bookkeeper.server.DiskSpace;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.DirectMemoryPool;
+import dev.baton.common.Futures;
 import dev.baton.common.Service;
 import dev.baton.engine.LogEngine;
 import dev.baton.engine.LogServerSettings;
@@ -13,6 +16,9 @@ import dev.baton.log.segment.SegmentStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Log clusters of embedded Apache BookKeeper bookies. */
 public final class BookKeeperEngine implements LogEngine {
@@ -24,6 +30,14 @@ public final class BookKeeperEngine implements LogEngine {
   @Override
   public SegmentStore openStore(LogCluster logCluster, ClusterAccess cluster) {
     return new CloseSafeSegmentStore(new LedgerStore(logCluster, cluster));
+  }
+
+  @Override
+  public Set<List<String>> listEnsembles(LogCluster logCluster, ClusterAccess cluster) {
+    return Futures.awaitResult(new LedgerTable(cluster.metadata(), logCluster.name()).listLedgers())
+        .stream()
+        .map(LedgerRecord::bookies)
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
 
 /** A kind of log cluster. Implementations are found by {@link java.util.ServiceLoader}. */
 public interface LogEngine {
@@ -21,6 +22,11 @@ public interface LogEngine {
 
   /** Starts one log server in this process. It may block until the server runs. */
   Service startServer(LogServerSettings settings, NodeContext node);
+
+  /** Returns the names of each segment's servers, or nothing if all segments share them. Blocks. */
+  default Set<List<String>> listEnsembles(LogCluster logCluster, ClusterAccess cluster) {
+    return Set.of();
+  }
 
   /** Returns the engine called {@code name}, or throws {@link InvalidInputException}. */
   static LogEngine findEngine(String name) {

@@ -12,6 +12,7 @@ import dev.baton.controller.api.DeletionApi;
 import dev.baton.controller.api.DrainApi;
 import dev.baton.controller.api.EnvironmentApi;
 import dev.baton.controller.api.LogClusterApi;
+import dev.baton.controller.api.NodeRemoval;
 import dev.baton.controller.api.SwitchApi;
 import dev.baton.controller.api.TrafficApi;
 import dev.baton.controller.api.UpgradeApi;
@@ -39,6 +40,7 @@ import dev.baton.controller.switching.SwitchDriver;
 import dev.baton.controller.switching.SwitchHistory;
 import dev.baton.controller.switching.SwitchStore;
 import dev.baton.controller.traffic.TrafficControl;
+import dev.baton.engine.LogEngine;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.segment.SegmentStores;
 import dev.baton.logclient.RemotePartitionedLog;
@@ -48,6 +50,7 @@ import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
+import dev.baton.node.RequestGuard;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -113,17 +116,19 @@ public final class ControlService {
         new Trimmer(
             metadata, stores, remover, snapshots, loop::monotonicMs, settings.minRetentionMs());
 
+    RequestGuard guard = new RequestGuard(ThreadEventLoop::readMonotonicMs);
     AdminRouter router =
         new AdminRouter(
             node.http(),
             settings.adminTokenHash(),
-            new ActionLog(metadata, access.watchFeatures(), node.self().name()));
+            new ActionLog(metadata, access.watchFeatures(), node.self().name()),
+            guard);
     EnvironmentRegistry environments =
         new EnvironmentRegistry(
             metadata,
             access.watchFeatures(),
             clusterSettings.partitionCount(),
-            new KeyPropagation(access.rpc(), observer::listNodes));
+            new KeyPropagation(access, observer::listNodes));
     EnvironmentApi.addRoutes(router, environments);
     FencedLog log = new RemotePartitionedLog(loop, new SecureRandom(), access, stores);
     TrafficControl traffic = new TrafficControl(node, log, environments, snapshots, isLeader);
@@ -150,7 +155,14 @@ public final class ControlService {
         new StatusReporter(access, observer, cachedHistory, logClusterMonitor);
     Supplier<ClusterStatus> status = () -> reporter.getStatus(traffic.listBusiestEnvironments());
     ControlMetrics metrics = new ControlMetrics(access.meters());
-    new ClusterApi(metadata, snapshots, status).addRoutes(router);
+    NodeRemoval nodeRemoval =
+        new NodeRemoval(
+            access,
+            node.self().name(),
+            snapshots,
+            logCluster ->
+                LogEngine.findEngine(logCluster.engine()).listEnsembles(logCluster, access));
+    new ClusterApi(metadata, snapshots, status, nodeRemoval).addRoutes(router);
     node.health()
         .addReadinessCheck(() ->
             observer.hasPlacement()
@@ -193,6 +205,7 @@ public final class ControlService {
                 isLeader,
                 new OrphanCollector(metadata, stores)::deleteOrphans),
             traffic,
+            guard,
             loop);
     return () -> services.forEach(Service::close);
   }

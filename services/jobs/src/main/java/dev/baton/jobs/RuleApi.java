@@ -1,6 +1,7 @@
 package dev.baton.jobs;
 
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.jobs.api.FieldChecker;
 import dev.baton.jobs.api.FieldReports;
 import dev.baton.jobs.api.RuleChecker;
@@ -14,6 +15,8 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.node.ParserPool;
+import dev.baton.node.RequestGuard;
+import dev.baton.transport.http.HttpRouter;
 import java.net.InetAddress;
 
 /** Serves {@code /1/triggers} and {@code /1/slos} on a query node. */
@@ -37,13 +40,16 @@ public final class RuleApi {
     DeletionIndex deletions =
         new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});
     FieldReports fieldReports = new FieldReports(fieldChecker);
+    RequestGuard guard = new RequestGuard(ThreadEventLoop::readMonotonicMs);
+    HttpRouter router = guard.wrapRouter(node.http());
     new RuleResource(
             TriggerSpec.class, node.cluster(), authenticator, validator, fieldReports, deletions)
-        .addRoutes(node.http(), "/1/triggers");
+        .addRoutes(router, "/1/triggers");
     new RuleResource(
             SloSpec.class, node.cluster(), authenticator, validator, fieldReports, deletions)
-        .addRoutes(node.http(), "/1/slos");
+        .addRoutes(router, "/1/slos");
     return () -> {
+      guard.close();
       deletions.close();
       parsers.close();
     };

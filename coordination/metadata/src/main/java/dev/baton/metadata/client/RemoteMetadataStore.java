@@ -6,6 +6,7 @@ import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.Change;
+import dev.baton.metadata.CommitGuard;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
@@ -91,7 +92,8 @@ public final class RemoteMetadataStore implements MetadataStore, Service {
 
   @Override
   public CompletableFuture<Long> commit(List<Change> changes) {
-    return client.runOperation(new Transaction(changes)::commitOn);
+    return CommitGuard.getCurrent()
+        .runCommit(() -> client.runOperation(new Transaction(changes)::commitOn));
   }
 
   @Override

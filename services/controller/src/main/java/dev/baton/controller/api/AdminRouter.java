@@ -6,6 +6,7 @@ import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Secrets;
 import dev.baton.node.KeyAuthenticator;
+import dev.baton.node.RequestGuard;
 import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpRequest;
 import dev.baton.transport.http.HttpResponse;
@@ -24,8 +25,11 @@ public final class AdminRouter {
   private final HttpRouter http;
   private final String adminTokenHash;
   private final ActionLog actions;
+  private final RequestGuard guard;
 
-  public AdminRouter(HttpRouter http, String adminTokenHash, ActionLog actions) {
+  public AdminRouter(
+      HttpRouter http, String adminTokenHash, ActionLog actions, RequestGuard guard) {
+    this.guard = guard;
     this.http = http;
     this.adminTokenHash = adminTokenHash;
     this.actions = actions;
@@ -51,7 +55,10 @@ public final class AdminRouter {
           }
           int status = 500;
           try {
-            Object result = handler.apply(request);
+            Object result =
+                method.equals("GET")
+                    ? handler.apply(request)
+                    : guard.handleRequest(request, handler);
             HttpResponse response =
                 result instanceof HttpResponse complete
                     ? complete

@@ -8,19 +8,14 @@ import dev.baton.common.Versioned;
 import dev.baton.controller.audit.AuditReport;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.MetadataReads;
-import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.controller.status.ClusterStatus;
 import dev.baton.controller.status.ConsumerView;
 import dev.baton.controller.status.NodeView;
 import dev.baton.controller.status.PartitionView;
 import dev.baton.log.route.Route;
-import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ConsumerProgress;
-import dev.baton.metadata.registry.NodeInfo;
-import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -37,9 +32,14 @@ public final class ClusterApi {
   private final MetadataStore metadata;
   private final Supplier<ClusterSnapshot> snapshots;
   private final Supplier<ClusterStatus> status;
+  private final NodeRemoval nodeRemoval;
 
   public ClusterApi(
-      MetadataStore metadata, Supplier<ClusterSnapshot> snapshots, Supplier<ClusterStatus> status) {
+      MetadataStore metadata,
+      Supplier<ClusterSnapshot> snapshots,
+      Supplier<ClusterStatus> status,
+      NodeRemoval nodeRemoval) {
+    this.nodeRemoval = nodeRemoval;
     this.metadata = metadata;
     this.snapshots = snapshots;
     this.status = status;
@@ -96,49 +96,9 @@ public final class ClusterApi {
     return new Removal(entry.value().key());
   }
 
-  /** Removes a node that is down, with its replicas, unless one of those may be the last copy. */
   private Removal removeNode(String name) {
-    ClusterSnapshot snapshot = snapshots.get();
-    NodeObservation node = snapshot.nodes().get(name);
-    Versioned<NodeInfo> entry = Futures.awaitResult(metadata.readTable(Tables.NODES)).get(name);
-    if (node == null || entry == null) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "node \"" + name + "\" is not registered");
-    }
-    if (!node.isDown()) {
-      throw new ConflictException("node \"" + name + "\" is running; stop it first");
-    }
-    LogServerRemoval.checkRemoval(node.info(), snapshot);
-    List<Change> changes = new ArrayList<>(List.of(Tables.NODES.delete(name, entry.version())));
-    snapshot.placements().values().stream()
-        .filter(placement -> placement.value().replicas().contains(name))
-        .forEach(placement -> changes.add(dropReplica(placement, name, snapshot)));
-    Futures.awaitResult(
-            metadata.readEntry(
-                Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, name)))
-        .ifPresent(consumer ->
-            changes.add(Tables.CONSUMERS.delete(consumer.value().key(), consumer.version())));
-    Futures.awaitResult(metadata.readEntry(Tables.DRAINS, name))
-        .ifPresent(drain -> changes.add(Tables.DRAINS.delete(name, drain.version())));
-    Futures.awaitResult(metadata.commit(changes));
+    nodeRemoval.removeNode(name);
     LOG.info("Removed node {}", name);
     return new Removal(name);
-  }
-
-  private static Change dropReplica(
-      Versioned<Placement> entry, String node, ClusterSnapshot snapshot) {
-    Placement placement = entry.value();
-    int partition = placement.partition();
-    if (snapshot.listReplicas(partition).stream()
-        .noneMatch(replica -> replica.stalenessMs() <= ClusterSnapshot.FRESHNESS_BOUND_MS)) {
-      throw new ConflictException(
-          "node \"%s\" may hold the last copy of partition %d: no other replica has caught up"
-              .formatted(node, partition));
-    }
-    List<String> replicas =
-        placement.replicas().stream().filter(replica -> !replica.equals(node)).toList();
-    return Tables.PLACEMENTS.put(
-        partition,
-        new Placement(partition, placement.writers(), replicas, placement.jobNodes()),
-        entry.version());
   }
 }

@@ -8,6 +8,8 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeStatus;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /** Decides whether a log cluster can do without one of its servers. */
 final class LogServerRemoval {
@@ -18,15 +20,12 @@ final class LogServerRemoval {
   /** Throws {@link ConflictException} if {@code node} is a log server that is still needed. */
   static void checkRemoval(NodeInfo node, ClusterSnapshot snapshot) {
     String logCluster = node.logCluster();
-    if (logCluster == null
-        || snapshot.routes().values().stream()
-            .flatMap(route -> route.segments().stream())
-            .noneMatch(segment -> segment.logCluster().equals(logCluster))) {
+    if (!isInUse(node, snapshot)) {
       return;
     }
     List<NodeObservation> others =
         snapshot.listNodes(Role.LOG).stream()
-            .filter(other -> logCluster.equals(other.info().logCluster()))
+            .filter(other -> Objects.equals(logCluster, other.info().logCluster()))
             .filter(other -> !other.name().equals(node.name()))
             .toList();
     if (others.stream().map(other -> other.info().zone()).distinct().count()
@@ -41,6 +40,27 @@ final class LogServerRemoval {
         throw new ConflictException(
             "node \"%s\" may hold the last copy of some records: \"%s\" is down, is not ready or reports a missing copy"
                 .formatted(node.name(), other.name()));
+      }
+    }
+  }
+
+  /** Returns whether {@code node} is a server of a log cluster that stores a segment or a copy. */
+  static boolean isInUse(NodeInfo node, ClusterSnapshot snapshot) {
+    String logCluster = node.logCluster();
+    return logCluster != null
+        && snapshot.routes().values().stream()
+            .flatMap(route -> route.segments().stream())
+            .anyMatch(segment -> segment.isStoredOn(logCluster));
+  }
+
+  /** The servers report an earlier removal only seconds later, so their status does not suffice. */
+  static void checkEnsembles(
+      String name, Set<List<String>> ensembles, Set<String> registeredNames) {
+    for (List<String> ensemble : ensembles) {
+      if (ensemble.contains(name) && !registeredNames.containsAll(ensemble)) {
+        throw new ConflictException(
+            "node \"%s\" holds one of the last two copies of a segment on %s; repeat the request once that segment is trimmed"
+                .formatted(name, ensemble));
       }
     }
   }

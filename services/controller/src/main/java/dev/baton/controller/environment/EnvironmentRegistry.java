@@ -8,6 +8,7 @@ import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Secrets;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.PartitionLists;
 import dev.baton.metadata.Change;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,7 +61,10 @@ public final class EnvironmentRegistry {
     /** Blocks until the healthy nodes have {@code versions}. */
     void awaitVersions(Map<String, Long> versions);
 
-    /** Blocks until no node answers for a key that {@code versions} have removed. */
+    /**
+     * Blocks until no node answers for a key that {@code versions} have removed, or throws {@link
+     * UnavailableException}.
+     */
     default void awaitRevocation(Map<String, Long> versions) {
       awaitVersions(versions);
     }
@@ -175,7 +180,8 @@ public final class EnvironmentRegistry {
               .filter(Objects::nonNull)
               .flatMap(environment -> cache.getEntry(environment.id()).stream())
               .toList();
-      if (entries.isEmpty()) {
+      Map<String, Long> revoked = collectDeletedVersions(names);
+      if (entries.isEmpty() && revoked.isEmpty()) {
         return List.of();
       }
       List<Deletion> deletions = new ArrayList<>();
@@ -183,6 +189,7 @@ public final class EnvironmentRegistry {
       for (Versioned<Environment> entry : entries) {
         Deletion deletion = Deletion.ofEnvironment(entry.value(), System.currentTimeMillis());
         deletions.add(deletion);
+        revoked.put(deletion.key(), Versioned.ABSENT);
         changes.add(Tables.ENVIRONMENTS.delete(deletion.key(), entry.version()));
         changes.add(Tables.DELETIONS.put(deletion.key(), deletion, Versioned.ABSENT));
       }
@@ -191,10 +198,26 @@ public final class EnvironmentRegistry {
       } catch (ConflictException _) {
         continue;
       }
-      propagation.awaitRevocation(
-          deletions.stream().collect(Collectors.toMap(Deletion::key, _ -> Versioned.ABSENT)));
+      propagation.awaitRevocation(revoked);
       return deletions;
     }
+  }
+
+  /**
+   * Returns the entries of those of {@code names} for which an earlier request may not have
+   * finished.
+   */
+  private Map<String, Long> collectDeletedVersions(List<String> names) {
+    Set<String> absentNames = new HashSet<>(names);
+    absentNames.removeIf(environmentsByName::containsKey);
+    Map<String, Long> versions = new HashMap<>();
+    for (Deletion deletion :
+        Futures.awaitResult(metadata.watchTable(Tables.DELETIONS)).listValues()) {
+      if (deletion.dataset() == null && absentNames.contains(deletion.environment())) {
+        versions.put(deletion.key(), Versioned.ABSENT);
+      }
+    }
+    return versions;
   }
 
   /**
@@ -219,18 +242,21 @@ public final class EnvironmentRegistry {
     return EnvironmentView.of(awaitUpdate(entry), Map.of(kind, secret));
   }
 
+  /**
+   * A repeated request also waits for the nodes, so that its 404 means that none accepts the key.
+   */
   public EnvironmentView revokeKey(String name, String keyId) {
+    AtomicBoolean isFound = new AtomicBoolean();
     Versioned<Environment> entry =
         commitKeys(
             name,
-            keys -> {
-              if (!keys.removeIf(key -> key.computeId().equalsIgnoreCase(keyId))) {
-                throw new BatonException(
-                    ErrorCode.NOT_FOUND,
-                    "environment \"%s\" has no key with id \"%s\"".formatted(name, keyId));
-              }
-            });
+            keys -> isFound.set(keys.removeIf(key -> key.computeId().equalsIgnoreCase(keyId))));
     propagation.awaitRevocation(toVersions(entry));
+    if (!isFound.get()) {
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "environment \"%s\" has no key with id \"%s\"".formatted(name, keyId));
+    }
     return EnvironmentView.of(entry.value(), Map.of());
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.controller.environment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
@@ -28,6 +30,12 @@ public record EnvironmentRequest(
       throw new InvalidInputException(
           "name \"%s\" must have 1 to %d characters, no control character and no surrounding whitespace"
               .formatted(name, MAX_NAME_LENGTH));
+    }
+    // No URL could name such an environment, so its keys could not be revoked.
+    if (!UTF_8.newEncoder().canEncode(name) || name.equals(".") || name.equals("..")) {
+      throw new InvalidInputException(
+          "name \"%s\" cannot be part of a URL: it must have no unpaired surrogate, and be neither \".\" nor \"..\""
+              .formatted(name));
     }
     if (partitionCount != null && partitions != null && partitionCount != partitions.size()) {
       throw new InvalidInputException(

@@ -1,16 +1,26 @@
 package dev.baton.controller.environment;
 
 import dev.baton.common.Polling;
+import dev.baton.common.UnavailableException;
+import dev.baton.common.Versioned;
 import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.ClusterAccess;
 import dev.baton.node.FanOut;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.KeyLease;
-import dev.baton.transport.rpc.RpcClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,40 +34,94 @@ public final class KeyPropagation implements EnvironmentRegistry.Propagation {
   /** A node that answers polls but lacks a change for this long is cut off from the metadata. */
   private static final long TIMEOUT_MS = 10_000;
 
-  private final RpcClient rpc;
+  private final ClusterAccess cluster;
+  private final TableCache<Environment> environments;
   private final Supplier<List<NodeObservation>> nodes;
 
-  public KeyPropagation(RpcClient rpc, Supplier<List<NodeObservation>> nodes) {
-    this.rpc = rpc;
+  /** Blocks until the environments have loaded. */
+  public KeyPropagation(ClusterAccess cluster, Supplier<List<NodeObservation>> nodes) {
+    this.cluster = cluster;
+    this.environments = cluster.awaitTable(Tables.ENVIRONMENTS);
     this.nodes = nodes;
   }
 
-  /** Returns once every healthy ingest and query node has the environments at {@code versions}. */
+  /**
+   * Returns once every healthy ingest and query node has the environments at {@code versions}. It
+   * does not fail, because the reply has the only copy of a new key, and a node that is cut off
+   * answers 503 for a key that it does not know.
+   */
   @Override
   public void awaitVersions(Map<String, Long> versions) {
-    KeyAuthenticator.EnvironmentVersions request =
-        new KeyAuthenticator.EnvironmentVersions(versions);
     List<String> pendingNodes =
-        FanOut.awaitConfirmations(
-            this::listAuthenticatingNodes,
-            node ->
-                rpc.call(
-                        node.rpcEndpoint(), KeyAuthenticator.HAS_VERSIONS, request, CALL_TIMEOUT_MS)
-                    .exceptionally(_ -> !isRunning(node.name())),
-            TIMEOUT_MS);
+        listUnconfirmedNodes(versions).stream()
+            .map(NodeInfo::name)
+            .filter(this::isRunning)
+            .toList();
     if (!pendingNodes.isEmpty()) {
       LOG.warn("Nodes {} have not loaded a change of keys within {} ms", pendingNodes, TIMEOUT_MS);
     }
   }
 
-  /** Also outlasts the {@link KeyLease} of each query node that the controllers do not reach. */
+  /**
+   * Also outlasts the {@link KeyLease} of each query node that the controllers do not reach. Those
+   * must be no majority, which would keep renewing its own leases.
+   */
   @Override
   public void awaitRevocation(Map<String, Long> versions) {
-    awaitVersions(versions);
-    if (nodes.get().stream()
-        .anyMatch(node -> node.info().role() == Role.QUERY && !node.isRunning())) {
+    List<NodeInfo> unconfirmed = listUnconfirmedNodes(versions);
+    if (unconfirmed.stream().anyMatch(node -> isRunning(node.name()))
+        || countQueryNodes(unconfirmed) > countQueryNodes(listAuthenticatingNodes()) / 2) {
+      throw new UnavailableException(
+          "the revocation is recorded, but nodes %s have not confirmed it and may still accept the keys; repeat the request once they answer or are removed"
+              .formatted(unconfirmed.stream().map(NodeInfo::name).toList()));
+    }
+    if (countQueryNodes(unconfirmed) > 0) {
       Polling.waitUntil(KeyLease.DURATION_MS, () -> false);
     }
+  }
+
+  /** Waits for the running nodes, and returns all that have not confirmed {@code versions}. */
+  private List<NodeInfo> listUnconfirmedNodes(Map<String, Long> versions) {
+    CompletableFuture<Void> refresh = cluster.metadata().refreshCaches();
+    Set<String> confirmedNames = ConcurrentHashMap.newKeySet();
+    FanOut.awaitConfirmations(
+        this::listAuthenticatingNodes,
+        node ->
+            cluster
+                .rpc()
+                .call(
+                    node.rpcEndpoint(),
+                    KeyAuthenticator.HAS_VERSIONS,
+                    new KeyAuthenticator.EnvironmentVersions(
+                        refresh.state() == Future.State.SUCCESS
+                            ? getCachedVersions(versions.keySet())
+                            : versions),
+                    CALL_TIMEOUT_MS)
+                .thenApply(hasVersions -> {
+                  if (hasVersions) {
+                    confirmedNames.add(node.name());
+                  }
+                  return hasVersions;
+                })
+                .exceptionally(_ -> !isRunning(node.name())),
+        TIMEOUT_MS);
+    return listAuthenticatingNodes().stream()
+        .filter(node -> !confirmedNames.contains(node.name()))
+        .toList();
+  }
+
+  /** Versions have no order, so a node that has a later change confirms only that one. */
+  private Map<String, Long> getCachedVersions(Set<String> keys) {
+    return keys.stream()
+        .collect(
+            Collectors.toMap(
+                key -> key,
+                key ->
+                    environments.getEntry(key).map(Versioned::version).orElse(Versioned.ABSENT)));
+  }
+
+  private static long countQueryNodes(List<NodeInfo> candidates) {
+    return candidates.stream().filter(node -> node.role() == Role.QUERY).count();
   }
 
   private List<NodeInfo> listAuthenticatingNodes() {

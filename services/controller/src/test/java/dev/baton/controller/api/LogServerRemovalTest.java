@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.UnavailableException;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.Checkpoint;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
+import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeStatus;
+import dev.baton.node.PartitionStatus;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +46,50 @@ class LogServerRemovalTest {
   @Test
   void permitsAnyServerOfALogClusterWithoutSegments() {
     assertThatCode(() -> checkRemoval("green-a")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesIfAPeerHasCrashedSinceItsLastPoll() {
+    startServer("blue-d", "blue", "a");
+    cluster.setReports(
+        "query-2",
+        route ->
+            new PartitionStatus.Reading(route.partition(), "replica:query-2", Checkpoint.START, 0));
+    NodeRemoval removal = createRemoval(Set.of("blue-b", "query-2"));
+
+    for (String name : List.of("blue-a", "query-1")) {
+      cluster.setSilence(name, 10_000);
+      assertThatThrownBy(() -> removal.removeNode(name)).hasMessageContaining("last copy");
+      createRemoval(Set.of()).removeNode(name);
+    }
+  }
+
+  @Test
+  void refusesASecondServerOfASegmentBeforeAnyServerReportsTheFirst() {
+    startServer("blue-d", "blue", "a");
+    startServer("blue-e", "blue", "b");
+    NodeRemoval removal = createRemoval(Set.of());
+    cluster.setSilence("blue-a", 10_000);
+    removal.removeNode("blue-a");
+    cluster.nodes.remove("blue-a");
+    cluster.setSilence("blue-b", 10_000);
+
+    assertThatThrownBy(() -> removal.removeNode("blue-b")).hasMessageContaining("last two copies");
+  }
+
+  private NodeRemoval createRemoval(Set<String> crashedNames) {
+    ClusterAccess access =
+        cluster.connectController((name, _) -> {
+          if (crashedNames.contains(name)) {
+            throw new UnavailableException(name + " does not answer");
+          }
+          return cluster.nodes.get(name).status();
+        });
+    return new NodeRemoval(
+        access,
+        "controller-1",
+        cluster::takeSnapshot,
+        _ -> Set.of(List.of("blue-a", "blue-b", "blue-c")));
   }
 
   private void checkRemoval(String name) {

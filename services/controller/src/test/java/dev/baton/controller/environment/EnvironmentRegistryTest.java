@@ -107,6 +107,14 @@ class EnvironmentRegistryTest {
   }
 
   @Test
+  void refusesANameThatNoUrlCanCarry() {
+    for (String name : List.of("shop" + Character.MIN_HIGH_SURROGATE, ".", "..")) {
+      assertThatThrownBy(() -> createEnvironment(registry, name))
+          .hasMessageContaining("cannot be part of a URL");
+    }
+  }
+
+  @Test
   void oldCounterRepeatsNoId() {
     long lostTimeMs = 1_800_000_000_000L;
     int lostId = EnvironmentCounter.INITIAL.computeNextId(FeatureGate.ALL_ENABLED, lostTimeMs);
