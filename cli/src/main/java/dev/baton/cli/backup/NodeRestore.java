@@ -9,6 +9,7 @@ import dev.baton.common.DurableFiles;
 import dev.baton.common.Endpoint;
 import dev.baton.common.InvalidInputException;
 import dev.baton.controller.restore.RestoreRequest;
+import dev.baton.controller.restore.RestoreTarget;
 import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -154,11 +155,7 @@ public final class NodeRestore {
   private String prepareNode(NodeFiles node) throws IOException {
     Path dataDirectory = node.resolveDataDirectory();
     return switch (node.configuration().findSelf().role()) {
-      case CONTROLLER -> {
-        String outcome = moveContentAside(dataDirectory);
-        request.writeTo(dataDirectory, metadata);
-        yield "restores the metadata at its next start" + outcome;
-      }
+      case CONTROLLER -> prepareController(dataDirectory);
       case QUERY -> {
         boolean replacesRehearsal =
             request.replacesRehearsal(backup != null)
@@ -177,6 +174,19 @@ public final class NodeRestore {
     };
   }
 
+  private String prepareController(Path dataDirectory) throws IOException {
+    MetadataImage own = MetadataImage.EMPTY;
+    String warning = "";
+    try {
+      own = RestoreRequest.readOwnImage(dataDirectory);
+    } catch (CorruptDataException e) {
+      warning = "\nWarning: its own metadata is not used: " + e.getMessage();
+    }
+    String outcome = moveContentAside(dataDirectory);
+    request.writeTo(dataDirectory, metadata, own);
+    return "restores the metadata at its next start" + outcome + warning;
+  }
+
   private String prepareReplicas(NodeFiles node) throws IOException {
     int installedCount = 0;
     StringBuilder warnings = new StringBuilder();
@@ -187,10 +197,11 @@ public final class NodeRestore {
               .contains(node.configuration().name())) {
         try {
           ReplicaBackup.restorePartition(
-              backup.getReplicasDirectory(),
-              metadata.findSettings().orElseThrow(),
-              placement.partition(),
-              node.resolveDataDirectory());
+                  backup.getReplicasDirectory(),
+                  metadata.findSettings().orElseThrow(),
+                  placement.partition(),
+                  node.resolveDataDirectory())
+              .ifPresent(warning -> warnings.append("\nWarning: ").append(warning));
         } catch (CorruptDataException e) {
           if (!request.discardLog()) {
             throw e;
@@ -212,18 +223,11 @@ public final class NodeRestore {
         : "has its " + installedCount + " replicas" + warnings;
   }
 
-  /**
-   * If the placed nodes have left the topology, any node will do: replicas copy from all of them.
-   */
-  private static List<String> selectQueryNodes(Placement placement, Topology topology) {
-    List<String> names =
-        topology.nodes().stream()
-            .filter(node -> node.role() == Role.QUERY)
-            .map(NodeSpecification::name)
-            .toList();
-    return placement.replicas().stream().anyMatch(names::contains)
-        ? placement.replicas()
-        : List.of(names.get(placement.partition() % names.size()));
+  private List<String> selectQueryNodes(Placement placement, Topology topology) {
+    return RestoreTarget.selectReplicas(
+        placement,
+        topology.listNodes(Role.QUERY).stream().map(NodeSpecification::name).toList(),
+        request.lostNodes());
   }
 
   /** Returns the end of a sentence that says where the content is. */

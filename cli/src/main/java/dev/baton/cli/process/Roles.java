@@ -19,6 +19,7 @@ import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.restore.RestoreTarget;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.controller.zookeeper.SlowLeaderDetector;
+import dev.baton.controller.zookeeper.StoredMetadata;
 import dev.baton.engine.DiskCounter;
 import dev.baton.engine.LogEngine;
 import dev.baton.engine.LogServerSettings;
@@ -99,6 +100,7 @@ final class Roles {
     Runnable startServices =
         switch (node.self().role()) {
           case CONTROLLER -> {
+            MetadataRestore.serveOwnImage(node);
             MetadataServer metadataServer = startMetadataServer();
             Optional<MetadataRestore> restore =
                 MetadataRestore.findPending(
@@ -137,7 +139,7 @@ final class Roles {
             controllers.stream().map(NodeSpecification::toMetadataMember).toList(),
             controllers.indexOf(configuration.findSelf()),
             configuration.resolveBindHost(),
-            node.dataDirectory().resolve("metadata"),
+            node.dataDirectory().resolve(StoredMetadata.DIRECTORY_NAME),
             node.cluster().credentials());
     MetadataServer server =
         trackService(

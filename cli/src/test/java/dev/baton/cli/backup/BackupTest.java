@@ -216,8 +216,21 @@ class BackupTest {
   }
 
   @Test
+  void warnsOfAPartitionThatTheBackupNeverCopied() throws IOException {
+    List<String> report = new ArrayList<>();
+
+    new NodeRestore(createBackup(), new RestoreRequest(false, false, List.of()), false)
+        .prepareNodes(createNodeFiles("query-1"), report::add);
+
+    assertThat(report.getFirst()).contains("Warning: the backup of partition 0", "has no manifest");
+  }
+
+  @Test
   void restoresAPartitionOfRemovedNodesAndPassesDamageOnlyIfLossIsAccepted() throws IOException {
     BackupDirectory backup = createBackup();
+    Files.write(
+        Files.createDirectories(backup.getReplicasDirectory().resolve("0")).resolve("manifest"),
+        new byte[100]);
     List<NodeFiles> nodes = createNodeFiles("query-1");
     List<String> report = new ArrayList<>();
 
@@ -248,7 +261,7 @@ class BackupTest {
                 name, "data", null, "s".repeat(16), null, "hash", "hash", topology)));
   }
 
-  /** Returns a backup that has lost the files of partition 0. */
+  /** Returns a backup without the files of partition 0. */
   private BackupDirectory createBackup() throws IOException {
     BackupDirectory backup = new BackupDirectory(directory.resolve("backup"));
     backup.storeMetadata(createImage(10));

@@ -122,9 +122,10 @@ public final class ReplicaBackup {
    * Adds the events that the stopped node's replica lacks and the backup has. It deletes no event
    * of that replica.
    *
+   * @return a warning if the backup never finished this partition
    * @throws CorruptDataException if the backup is damaged, after its intact files were installed
    */
-  public static void restorePartition(
+  public static Optional<String> restorePartition(
       Path backupReplicasDirectory, ClusterSettings settings, int partition, Path nodeDataDirectory)
       throws IOException {
     ShardFiles backup =
@@ -143,21 +144,26 @@ public final class ReplicaBackup {
             partition);
     try {
       loadVerified(backup);
+      boolean isUnfinished = backup.findManifest().isEmpty() && backup.findDamage().isEmpty();
       if (backup.findManifest().isEmpty()) {
-        // Neither manifest is complete then, so neither is stored. The node lists the copies at its
-        // start.
-        ShardRepair repair = new ShardRepair(backup);
-        repair.skipTo(UNKNOWN_END);
-        repair.insertUnlistedFiles();
+        // The replica's manifest is not stored either. The node lists the copies at its start.
+        listAllFiles(backup);
       }
       loadVerified(replica);
       try (FileSet files = backup.acquireFiles()) {
         fillShard(
             replica, files.manifest(), List.of(new BackupSource(backupReplicasDirectory, files)));
       }
+      if (isUnfinished) {
+        return Optional.of(
+            "the backup of partition %d in %s has no manifest, so it may lack events; %d files were usable"
+                .formatted(
+                    partition, backupReplicasDirectory, backup.getManifest().files().size()));
+      }
       if (!replica.getManifest().isComplete()) {
         requireComplete(backup, backupReplicasDirectory);
       }
+      return Optional.empty();
     } finally {
       backup.closeFiles();
       replica.closeFiles();
@@ -194,6 +200,13 @@ public final class ReplicaBackup {
         LocalDisk.ofNode(nodeDataDirectory)
             .root()
             .resolve(Integer.toString(partition), ShardRepair.ACCEPT_LOSS_NAME));
+  }
+
+  /** Adds the unlisted files to a manifest that is incomplete, and thus never stored. */
+  static void listAllFiles(ShardFiles shard) throws IOException {
+    ShardRepair repair = new ShardRepair(shard);
+    repair.skipTo(UNKNOWN_END);
+    repair.insertUnlistedFiles();
   }
 
   /** No release without backups reads a backup's files, or those of a restored node. */

@@ -18,8 +18,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Finds the newest of a backup and the query nodes' copies. It has no timeout, because a holder
- * that does not answer may have the newest. One thread at a time may call it, and blocks.
+ * Finds the newest of a backup, the query nodes' copies and the controllers' earlier metadata. It
+ * has no timeout, because a holder that does not answer may have the newest. One thread at a time
+ * may call it, and blocks.
  */
 final class ImageSelection {
   /** The image to restore, and the histories whose changes it includes. */
@@ -31,6 +32,10 @@ final class ImageSelection {
     Candidate(String source, MetadataImage image) {
       this(source, image, MetadataRestore.readPrefix(image), Ancestry.ofImage(image));
     }
+
+    String clusterId() {
+      return image.findSettings().orElseThrow().clusterId();
+    }
   }
 
   private static final String BACKUP_SOURCE = "the backup";
@@ -38,21 +43,26 @@ final class ImageSelection {
   private final RestoreRequest request;
   private final MetadataImage backup;
   private final Set<String> unresponsiveHolders;
+  private final Set<String> controllerNames;
+  private final Set<String> unresponsiveControllers;
   private final Function<String, MetadataImage> fetchCopy;
   private final List<Candidate> copies = new ArrayList<>();
 
   /**
-   * {@code fetchCopy} reads the copy of one of {@code holderNames}, or throws {@link
-   * UnavailableException}.
+   * {@code fetchCopy} reads the copy of one of {@code holderNames} or {@code controllerNames}, or
+   * throws {@link UnavailableException}. No controller is awaited, since those of the quorum run.
    */
   ImageSelection(
       RestoreRequest request,
       MetadataImage backup,
       Set<String> holderNames,
+      Set<String> controllerNames,
       Function<String, MetadataImage> fetchCopy) {
     this.request = request;
     this.backup = backup;
     this.unresponsiveHolders = new TreeSet<>(holderNames);
+    this.controllerNames = controllerNames;
+    this.unresponsiveControllers = new TreeSet<>(controllerNames);
     this.fetchCopy = fetchCopy;
   }
 
@@ -66,17 +76,14 @@ final class ImageSelection {
           "the restore waits for the copies of the metadata on %s; start those nodes, on empty disks if necessary, or stop the controllers and repeat \"baton restore\" with --lost %s"
               .formatted(awaited, String.join(",", unresponsiveHolders)));
     }
-    if (copies.isEmpty() && !request.discardLog()) {
+    unresponsiveControllers.removeIf(this::tryFetchCopy);
+    List<Candidate> candidates = listCandidates();
+    if (!request.discardLog()
+        && candidates.stream().allMatch(candidate -> candidate.source().equals(BACKUP_SOURCE))) {
       throw new UnavailableException(
           "no query node has a copy of the metadata, and a backup does not describe the present log; start those query nodes on their disks, or repeat \"baton restore\" with --from and --discard-log");
     }
-    List<Candidate> candidates = new ArrayList<>(copies);
-    backup.findSettings().ifPresent(_ -> candidates.add(new Candidate(BACKUP_SOURCE, backup)));
-    List<String> clusterIds =
-        candidates.stream()
-            .map(candidate -> candidate.image().findSettings().orElseThrow().clusterId())
-            .distinct()
-            .toList();
+    List<String> clusterIds = candidates.stream().map(Candidate::clusterId).distinct().toList();
     if (clusterIds.size() != 1) {
       throw new UnavailableException(
           clusterIds.isEmpty()
@@ -93,6 +100,20 @@ final class ImageSelection {
       }
     }
     return new Result(selected.image(), ancestry);
+  }
+
+  /** Omits a new cluster that the controllers have created on empty disks. */
+  private List<Candidate> listCandidates() {
+    List<Candidate> candidates = new ArrayList<>(copies);
+    backup.findSettings().ifPresent(_ -> candidates.add(new Candidate(BACKUP_SOURCE, backup)));
+    Set<String> clusterIds =
+        candidates.stream()
+            .filter(candidate -> !controllerNames.contains(candidate.source()))
+            .map(Candidate::clusterId)
+            .collect(Collectors.toSet());
+    return candidates.stream()
+        .filter(candidate -> clusterIds.isEmpty() || clusterIds.contains(candidate.clusterId()))
+        .toList();
   }
 
   private Candidate selectCandidate(List<Candidate> candidates) {

@@ -14,6 +14,8 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
 import java.io.IOException;
@@ -22,7 +24,9 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,12 +55,31 @@ public final class MetadataRestore {
     this.request = request;
     this.target = target;
     imageImport = new ImageImport(server);
+    Map<String, Endpoint> controllers =
+        target.nodes().stream()
+            .filter(member -> member.role() == Role.CONTROLLER)
+            .collect(Collectors.toMap(NodeInfo::name, NodeInfo::rpcEndpoint));
     selection =
         new ImageSelection(
             request,
             RestoreRequest.getImageDirectory(node.dataDirectory()).readImage(),
             copyHolders.keySet(),
-            name -> fetchCopy(node, requireNonNull(copyHolders.get(name))));
+            controllers.keySet(),
+            name ->
+                fetchCopy(
+                    node, requireNonNull(copyHolders.getOrDefault(name, controllers.get(name)))));
+  }
+
+  /**
+   * Offers a pending restore this controller's earlier metadata. Call it before the controller can
+   * vote.
+   */
+  public static void serveOwnImage(NodeContext node) throws IOException {
+    MetadataImage own = RestoreRequest.readPendingOwnImage(node.dataDirectory());
+    node.rpc()
+        .addMethod(
+            MetadataCopy.METHOD,
+            read -> CompletableFuture.completedFuture(own.answerRequest(read)));
   }
 
   /**
@@ -87,7 +110,7 @@ public final class MetadataRestore {
     imageImport.importImage(
         request.discardLog()
             ? LogRestart.discardLog(
-                image,
+                target.replacePlacements(image, request.lostNodes()),
                 target,
                 new ClusterSettings.LastLogRestart(System.currentTimeMillis(), request.rehearsal()))
             : RouteConfirmation.addTo(permitNewerDisks(image), target, request.lostNodes()),

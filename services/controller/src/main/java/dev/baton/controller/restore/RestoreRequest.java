@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
+import dev.baton.controller.zookeeper.StoredMetadata;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataImage;
 import java.io.IOException;
@@ -41,9 +42,32 @@ public record RestoreRequest(boolean discardLog, boolean rehearsal, List<String>
     return discardLog && (hasBackup || !rehearsal);
   }
 
-  /** Stores this request with {@code backup}, which may be empty. */
-  public void writeTo(Path dataDirectory, MetadataImage backup) throws IOException {
+  /**
+   * Returns the metadata of a stopped controller, or what it had before a restore that is still
+   * pending. The result is empty if there is neither.
+   *
+   * @throws CorruptDataException if it is damaged
+   */
+  public static MetadataImage readOwnImage(Path dataDirectory) throws IOException {
+    MetadataImage stored =
+        StoredMetadata.readImage(dataDirectory.resolve(StoredMetadata.DIRECTORY_NAME));
+    return stored.findSettings().isPresent() ? stored : readPendingOwnImage(dataDirectory);
+  }
+
+  static MetadataImage readPendingOwnImage(Path dataDirectory) throws IOException {
+    return Files.exists(getFile(dataDirectory))
+        ? getOwnImageDirectory(dataDirectory).readImage()
+        : MetadataImage.EMPTY;
+  }
+
+  /**
+   * Stores this request with {@code backup} and the controller's {@code own} image. Each may be
+   * empty.
+   */
+  public void writeTo(Path dataDirectory, MetadataImage backup, MetadataImage own)
+      throws IOException {
     getImageDirectory(dataDirectory).writeImage(backup);
+    getOwnImageDirectory(dataDirectory).writeImage(own);
     DurableFiles.replaceFile(getFile(dataDirectory), FORMAT.wrapPayload(Json.toBytes(this)));
   }
 
@@ -60,6 +84,10 @@ public record RestoreRequest(boolean discardLog, boolean rehearsal, List<String>
 
   static ImageDirectory getImageDirectory(Path dataDirectory) {
     return new ImageDirectory(dataDirectory.resolve(DIRECTORY_NAME));
+  }
+
+  private static ImageDirectory getOwnImageDirectory(Path dataDirectory) {
+    return new ImageDirectory(dataDirectory.resolve(DIRECTORY_NAME, "own"));
   }
 
   static Path getFile(Path dataDirectory) {

@@ -2,9 +2,12 @@ package dev.baton.controller.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +41,38 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
   }
 
   /**
+   * Returns the query nodes on which a restore places a data partition, and installs its backup. If
+   * each placed node is absent or lost, any other will do: replicas copy from all of them.
+   */
+  public static List<String> selectReplicas(
+      Placement placement, List<String> queryNodeNames, List<String> lostNodes) {
+    List<String> available =
+        queryNodeNames.stream().filter(name -> !lostNodes.contains(name)).toList();
+    List<String> candidates = available.isEmpty() ? queryNodeNames : available;
+    return placement.replicas().stream().anyMatch(candidates::contains)
+        ? placement.replicas().stream().filter(queryNodeNames::contains).toList()
+        : List.of(candidates.get(placement.partition() % candidates.size()));
+  }
+
+  /** Returns {@code image} without the placements, drains and demotions of other nodes. */
+  MetadataImage replacePlacements(MetadataImage image, List<String> lostNodes) {
+    List<String> names = nodes.stream().map(NodeInfo::name).toList();
+    List<String> queryNodeNames =
+        nodes.stream().filter(node -> node.role() == Role.QUERY).map(NodeInfo::name).toList();
+    Map<String, Placement> placements = image.readTable(Tables.PLACEMENTS);
+    placements.replaceAll((_, placement) ->
+        new Placement(
+            placement.partition(),
+            placement.writers().stream().filter(names::contains).toList(),
+            placement.replicas().isEmpty()
+                ? List.of()
+                : selectReplicas(placement, queryNodeNames, lostNodes),
+            placement.jobNodes().stream().filter(names::contains).toList()));
+    return retainKeys(retainKeys(image, Tables.DRAINS, names), Tables.DEMOTIONS, names)
+        .replaceTable(Tables.PLACEMENTS, placements);
+  }
+
+  /**
    * Returns a function that keeps the name of a log cluster that accepts segments, and replaces any
    * other with the first that does. {@code image} is a result of {@link #replaceAddresses}.
    */
@@ -49,6 +84,13 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
             .filter(name -> !requireNonNull(registered.get(name)).retired())
             .toList();
     return name -> usable.contains(name) ? name : usable.getFirst();
+  }
+
+  private static <T> MetadataImage retainKeys(
+      MetadataImage image, Table<T> table, List<String> keys) {
+    Map<String, T> values = image.readTable(table);
+    values.keySet().retainAll(keys);
+    return image.replaceTable(table, values);
   }
 
   /** Client properties hold credentials, so they apply only to the same servers. */

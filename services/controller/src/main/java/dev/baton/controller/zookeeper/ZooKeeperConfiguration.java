@@ -51,10 +51,14 @@ final class ZooKeeperConfiguration extends QuorumPeerConfig {
     return properties;
   }
 
+  static void configurePacketLimit() {
+    System.setProperty("jute.maxbuffer", Integer.toString(MAX_PACKET_BYTES));
+  }
+
   /** Sets what ZooKeeper reads only from process-wide state. */
   static void configureProcess(ClusterCredentials credentials) {
     QuorumSecurity.configureProcess(credentials);
-    System.setProperty("jute.maxbuffer", Integer.toString(MAX_PACKET_BYTES));
+    configurePacketLimit();
     // One session needs no thread pools.
     System.setProperty("zookeeper.nio.numSelectorThreads", "1");
     System.setProperty("zookeeper.nio.numWorkerThreads", "0");

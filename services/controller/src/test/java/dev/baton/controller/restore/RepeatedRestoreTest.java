@@ -16,6 +16,7 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -92,7 +93,7 @@ class RepeatedRestoreTest {
   private static ImageSelection.Result selectImage(
       RestoreRequest request, MetadataImage backup, Map<String, MetadataImage> copies) {
     return new ImageSelection(
-            request, backup, copies.keySet(), name -> requireNonNull(copies.get(name)))
+            request, backup, copies.keySet(), Set.of(), name -> requireNonNull(copies.get(name)))
         .selectImage();
   }
 

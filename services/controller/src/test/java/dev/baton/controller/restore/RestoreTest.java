@@ -11,12 +11,14 @@ import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.PageVersion;
 import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import java.io.IOException;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +57,51 @@ class RestoreTest {
     copies.put("b", createImage(20));
 
     assertThat(createSelection(List.of("b")).selectImage().image().zxid()).isEqualTo(20);
+  }
+
+  @Test
+  void usesAControllersMetadataUnlessItIsOfAnotherCluster() {
+    copies.put("controller", createImage(30));
+    assertThat(createSelection(List.of("b")).selectImage().image().zxid()).isEqualTo(30);
+
+    copies.put(
+        "controller",
+        createImage(30)
+            .replaceTable(
+                Tables.SETTINGS,
+                Map.of(Tables.SINGLETON_KEY, new ClusterSettings("new", 1, 1, "blue"))));
+    assertThat(createSelection(List.of("b")).selectImage().image().zxid()).isEqualTo(10);
+  }
+
+  @Test
+  void placesEachPartitionOnAQueryNodeThatTheRestoreHas() {
+    List<List<String>> replicas =
+        List.of(
+            List.of("absent", "b"),
+            List.of("absent", "other"),
+            List.of("lost", "absent"),
+            List.of("lost", "a"),
+            List.of());
+    Map<String, Placement> placements = new TreeMap<>();
+    for (int partition = 0; partition < replicas.size(); partition++) {
+      placements.put(
+          Table.formatKey(partition),
+          new Placement(partition, List.of("absent"), replicas.get(partition), List.of("absent")));
+    }
+    RestoreTarget target =
+        new RestoreTarget(
+            Stream.of("lost", "a", "b").map(name -> createNode(name, "target")).toList(),
+            List.of());
+
+    assertThat(
+            target
+                .replacePlacements(
+                    createImage(10).replaceTable(Tables.PLACEMENTS, placements), List.of("lost"))
+                .readTable(Tables.PLACEMENTS)
+                .values())
+        .allMatch(placement -> placement.writers().isEmpty() && placement.jobNodes().isEmpty())
+        .map(Placement::replicas)
+        .containsExactly(List.of("b"), List.of("b"), List.of("a"), List.of("lost", "a"), List.of());
   }
 
   @Test
@@ -93,7 +142,7 @@ class RestoreTest {
   @Test
   void readsRequestsOfBothVersions(@TempDir Path directory) throws IOException {
     RestoreRequest request = new RestoreRequest(true, true, List.of("b"));
-    request.writeTo(directory, MetadataImage.EMPTY);
+    request.writeTo(directory, MetadataImage.EMPTY, MetadataImage.EMPTY);
     assertThat(RestoreRequest.readFrom(directory)).contains(request);
 
     Files.write(
@@ -109,6 +158,7 @@ class RestoreTest {
         new RestoreRequest(true, false, lostNodes),
         createImage(10),
         Set.of("a", "b"),
+        Set.of("controller"),
         name ->
             Optional.ofNullable(copies.get(name))
                 .orElseThrow(() -> new UnavailableException(name + " is down")));

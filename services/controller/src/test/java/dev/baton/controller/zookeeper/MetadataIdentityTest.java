@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Conditions;
+import dev.baton.common.CorruptDataException;
 import dev.baton.common.Endpoint;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
@@ -260,6 +261,26 @@ class MetadataIdentityTest {
     assertThatThrownBy(
             () -> ensemble.sendRequest(0, new MetadataRequest.Checked("b", seenLater, false, read)))
         .hasMessageContaining("lacks routes or keys");
+  }
+
+  @Test
+  void readsTheImageOfAStoppedController() throws IOException {
+    byte[] noise = new byte[1_200_000];
+    new Random(1).nextBytes(noise);
+    String value = HexFormat.of().formatHex(noise);
+    putValue(value);
+    MetadataImage expected = store.fetchImage(MetadataImage.EMPTY);
+    int leaderIndex = ensemble.findLeaderIndex();
+    stopServers();
+
+    MetadataImage image = StoredMetadata.readImage(ensemble.getDisk(leaderIndex));
+
+    assertThat(image.readTable(TABLE).get("a")).hasSameHashCodeAs(value);
+    assertThat(image.findSettings()).isEqualTo(expected.findSettings());
+    assertThat(image.zxid()).isGreaterThanOrEqualTo(expected.zxid());
+    ensemble.damageDisk(leaderIndex);
+    assertThatThrownBy(() -> StoredMetadata.readImage(ensemble.getDisk(leaderIndex)))
+        .isInstanceOf(CorruptDataException.class);
   }
 
   @Test

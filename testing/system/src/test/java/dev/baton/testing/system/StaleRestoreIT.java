@@ -63,6 +63,16 @@ class StaleRestoreIT {
     runCommand("restore");
     nodes.startNodes(nodes.listAll());
     assertAllEvents(tenant);
+
+    // Only the controllers have the metadata now.
+    String backup = cluster.getDirectory().resolve("backup").toString();
+    runCommand("backup", "--output=" + backup);
+    sendEvent(tenant);
+    cluster.local().stopCluster();
+    nodes.wipeDisks(nodes.listRole(ClusterFile.QUERY));
+    runCommand("restore", "--from=" + backup);
+    nodes.startNodes(nodes.listAll());
+    assertAllEvents(tenant);
   }
 
   private void runCommand(String... arguments) throws IOException, InterruptedException {
