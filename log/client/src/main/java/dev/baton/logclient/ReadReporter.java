@@ -17,12 +17,14 @@ import dev.baton.transport.rpc.RpcRouter;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the writers how far this process's replicas have read, which lets them evict those records.
- * A lost report is replaced by the next, because an open cursor returns a result about once a
- * second. It also keeps the IDs of what they have read. Confined to its loop.
+ * Tells the writers how far this process's replicas have read and flushed, which lets them evict
+ * those records. A lost report is replaced by the next, because an open cursor returns a result
+ * about once a second. It also keeps the IDs of what they have read. Confined to its loop.
  */
 final class ReadReporter {
   private static final long INTERVAL_MS = 250;
@@ -31,8 +33,14 @@ final class ReadReporter {
   private final FeatureGate features;
   private final WriterDirectory directory;
   private final BatchedPoll<ReadProgress, ReadProgress> poll;
+  private final BatchedPoll<ReadProgress, ReadProgress> flushPoll;
   private final DeadlineTimer timer;
   private final Map<Integer, Position> unreported = new TreeMap<>();
+  private final Map<Integer, Position> unreportedFlushes = new TreeMap<>();
+
+  /** By partition: the flushed position that its writer last found too low. Any thread reads it. */
+  private final Map<Integer, Position> outdatedFlushes = new ConcurrentHashMap<>();
+
   private final ReadBatchIds batchIds = new ReadBatchIds(MemoryPool.READ_BATCH_IDS.limitBytes());
 
   ReadReporter(
@@ -41,17 +49,47 @@ final class ReadReporter {
     this.features = features;
     this.directory = directory;
     this.poll = new BatchedPoll<>(loop, transport, WriterMethods.READ_PROGRESS, (_, _, _, _) -> {});
+    this.flushPoll =
+        new BatchedPoll<>(
+            loop,
+            transport,
+            WriterMethods.FLUSH_PROGRESS,
+            (_, flushed, required, _) -> {
+              if (!required.equals(flushed)) {
+                outdatedFlushes.put(flushed.partition(), flushed.position());
+              }
+            });
     this.timer = new DeadlineTimer(loop, this::sendReports);
   }
 
   /** Returns a cursor that reports each result of {@code cursor}. Thread-safe. */
   PartitionCursor wrapCursor(int partition, PartitionCursor cursor) {
     return new PartitionCursor() {
+      private volatile @Nullable Position flushedPosition;
+
       @Override
       public CompletableFuture<ReadResult> readNext() {
         CompletableFuture<ReadResult> read = cursor.readNext();
-        loop.onCompletion(read, result -> recordRead(partition, result), _ -> {});
+        loop.onCompletion(
+            read,
+            result -> {
+              recordRead(partition, result);
+              recordFlush(partition, flushedPosition);
+            },
+            _ -> {});
         return read;
+      }
+
+      @Override
+      public void setFlushedPosition(Position position) {
+        flushedPosition = position;
+        loop.execute(() -> recordFlush(partition, position));
+      }
+
+      @Override
+      public boolean isFlushRequested() {
+        Position outdated = outdatedFlushes.get(partition);
+        return outdated != null && outdated.equals(flushedPosition);
       }
 
       @Override
@@ -77,11 +115,24 @@ final class ReadReporter {
     }
   }
 
+  private void recordFlush(int partition, @Nullable Position position) {
+    if (position != null && features.isEnabled(Feature.FLUSH_PROGRESS)) {
+      unreportedFlushes.put(partition, position);
+      timer.runNoLaterThan(loop.monotonicMs() + INTERVAL_MS);
+    }
+  }
+
   private void sendReports() {
-    unreported.forEach((partition, position) ->
-        poll.addRequest(
+    sendPositions(poll, unreported);
+    sendPositions(flushPoll, unreportedFlushes);
+  }
+
+  private void sendPositions(
+      BatchedPoll<ReadProgress, ReadProgress> target, Map<Integer, Position> positions) {
+    positions.forEach((partition, position) ->
+        target.addRequest(
             directory.getOwnership(partition).writer(), new ReadProgress(partition, position)));
-    unreported.clear();
-    poll.sendRequests();
+    positions.clear();
+    target.sendRequests();
   }
 }

@@ -13,4 +13,16 @@ public interface PartitionCursor extends Service {
    * work to their own.
    */
   CompletableFuture<ReadResult> readNext();
+
+  /**
+   * Notes that a replica has made the records below {@code position} durable. From the first call
+   * on, the writer keeps all later ones in memory, so the caller must obey {@link
+   * #isFlushRequested}.
+   */
+  default void setFlushedPosition(Position position) {}
+
+  /** Returns whether the writer needs the flushed position to advance, to free memory. */
+  default boolean isFlushRequested() {
+    return false;
+  }
 }

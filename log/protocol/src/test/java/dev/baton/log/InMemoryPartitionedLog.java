@@ -33,10 +33,13 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
     final Set<BatchId> batchIds = new HashSet<>();
     final Set<Cursor> cursors = new LinkedHashSet<>();
     Checkpoint end = Checkpoint.START;
+    volatile Position flushedPosition;
   }
 
   private final EventLoop loop;
   private final Map<Integer, Partition> partitions = new HashMap<>();
+
+  private volatile boolean requestsFlushes;
 
   /** Creates a log in real time. */
   public InMemoryPartitionedLog() {
@@ -46,6 +49,17 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
   /** Creates a log that takes its clocks from {@code loop}, and completes reads on it. */
   public InMemoryPartitionedLog(EventLoop loop) {
     this.loop = loop;
+  }
+
+  /** Makes every cursor request flushes from now on. */
+  public void requestFlushes() {
+    requestsFlushes = true;
+  }
+
+  /** Returns whether a cursor of {@code partition} has reported a flush up to its end. */
+  public synchronized boolean isFlushed(int partition) {
+    Partition state = getPartition(partition);
+    return state.end.position().equals(state.flushedPosition);
   }
 
   @Override
@@ -120,6 +134,16 @@ public final class InMemoryPartitionedLog implements PartitionedLog {
     Cursor(Partition state, Checkpoint from) {
       this.state = state;
       this.checkpoint = from;
+    }
+
+    @Override
+    public void setFlushedPosition(Position position) {
+      state.flushedPosition = position;
+    }
+
+    @Override
+    public boolean isFlushRequested() {
+      return requestsFlushes;
     }
 
     @Override

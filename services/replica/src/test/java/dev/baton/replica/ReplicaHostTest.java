@@ -62,6 +62,22 @@ class ReplicaHostTest {
   }
 
   @Test
+  void flushesWhenTheWriterRequestsItAndReportsThat() {
+    cluster.placeReplicas(0, List.of("a"));
+    try (ReplicaHost host = startHost("a")) {
+      appendAndTrim(host);
+      TestEvents.appendEvents(log, 0, 1, 50);
+      log.requestFlushes();
+
+      // The timeout is below the interval of ordinary flushes.
+      Conditions.waitUntil(
+          "the replica reports a flush of all events",
+          Duration.ofSeconds(40),
+          () -> log.isFlushed(0));
+    }
+  }
+
+  @Test
   void closingFlushesWhatWasAcked() throws IOException {
     cluster.placeReplicas(0, List.of("a"));
     try (ReplicaHost host = startHost("a")) {

@@ -243,6 +243,16 @@ public final class TestCluster implements RpcClient {
     }
 
     @Override
+    public void setFlushedPosition(Position position) {
+      cursor.setFlushedPosition(position);
+    }
+
+    @Override
+    public boolean isFlushRequested() {
+      return cursor.isFlushRequested();
+    }
+
+    @Override
     public CompletableFuture<ReadResult> readNext() {
       if (isLogUnreachable) {
         // The discarded read only takes time.

@@ -123,7 +123,9 @@ final class AppendEndpoint {
       return "the writers' queues on " + host.nodeName() + " are full";
     }
     if (host.writers().retainedRecords().isFullFor(request.partition())) {
-      return "the memory of " + host.nodeName() + " is full of events that no query node has read";
+      return "the memory of "
+          + host.nodeName()
+          + " is full of events that no query node has read and stored";
     }
     if (writing.state().window().idCount() >= maxIdCountPerWindow) {
       return "the deduplication windows on "

@@ -3,6 +3,7 @@ package dev.baton.writer;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.format.IdRun;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
@@ -18,6 +19,7 @@ import dev.baton.logclient.protocol.WriterTransport;
 import dev.baton.node.NodeContext;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ record EvacuationEndpoints(
     WriterTransport transport = host.transport();
     transport.serveMethod(node, WriterMethods.READ, this::handleRead);
     transport.serveMethod(node, WriterMethods.READ_PROGRESS, this::handleReadProgress);
+    transport.serveMethod(node, WriterMethods.FLUSH_PROGRESS, this::handleFlushProgress);
     transport.serveMethod(
         node,
         ClusterObservation.METHOD,
@@ -88,12 +91,28 @@ record EvacuationEndpoints(
   }
 
   private CompletableFuture<List<ReadProgress>> handleReadProgress(List<ReadProgress> reports) {
-    host.writers()
-        .retainedRecords()
-        .markRead(
-            reports.stream()
-                .collect(Collectors.toMap(ReadProgress::partition, ReadProgress::position)));
+    host.writers().retainedRecords().markRead(toPositions(reports));
     return CompletableFuture.completedFuture(List.of());
+  }
+
+  private CompletableFuture<List<ReadProgress>> handleFlushProgress(List<ReadProgress> reports) {
+    RetainedRecords retained = host.writers().retainedRecords();
+    retained.markFlushed(toPositions(reports));
+    Map<Integer, Position> ends = retained.listDueFlushes();
+    return CompletableFuture.completedFuture(
+        ends.isEmpty()
+            ? List.of()
+            : reports.stream()
+                .map(report ->
+                    new ReadProgress(
+                        report.partition(),
+                        ends.getOrDefault(report.partition(), report.position())))
+                .toList());
+  }
+
+  private static Map<Integer, Position> toPositions(List<ReadProgress> reports) {
+    return reports.stream()
+        .collect(Collectors.toMap(ReadProgress::partition, ReadProgress::position));
   }
 
   private CompletableFuture<List<SegmentRecord>> handleRead(RetainedRead read) {

@@ -89,7 +89,7 @@ final class RetentionManager {
     }
     // Replicas report only to a partition's present writer, and not at all while they are down.
     if (host.features().isEnabled(Feature.READ_PROGRESS)) {
-      retained.markRead(readPositions);
+      retained.markReplicated(readPositions);
     }
   }
 

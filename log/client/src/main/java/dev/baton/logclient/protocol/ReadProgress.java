@@ -5,7 +5,7 @@ import dev.baton.log.format.BinaryFields;
 import dev.baton.log.format.BinaryValue;
 import java.nio.ByteBuffer;
 
-/** Tells a writer that a replica has read {@code partition} up to {@code position}. */
+/** Tells a writer that a replica has read, or flushed, {@code partition} up to {@code position}. */
 public record ReadProgress(int partition, Position position) implements BinaryValue {
   static ReadProgress readFrom(ByteBuffer buffer) {
     return new ReadProgress(buffer.getInt(), BinaryFields.readPosition(buffer));

@@ -57,6 +57,15 @@ public final class WriterMethods {
           createListCodec(ReadProgress::readFrom),
           createListCodec(ReadProgress::readFrom));
 
+  /**
+   * Reports the positions that a node's replicas have flushed. The reply is empty, or has the
+   * position that each must flush to next: its own, or a later one. Needs {@code
+   * Feature.FLUSH_PROGRESS}.
+   */
+  public static final RpcMethod<List<ReadProgress>, List<ReadProgress>> FLUSH_PROGRESS =
+      new RpcMethod<>(
+          "writer.flush-progress", READ_PROGRESS.requestCodec(), READ_PROGRESS.replyCodec());
+
   /** Replies with at least one record, or fails as unavailable. */
   public static final RpcMethod<RetainedRead, List<SegmentRecord>> READ =
       new RpcMethod<>(

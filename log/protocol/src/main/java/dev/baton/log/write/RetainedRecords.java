@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,12 @@ public final class RetainedRecords {
   private enum Priority {
     /** Only users' consumers need it. */
     COMMITTED,
-    /** A replica has it in memory, or its partition has no known replica. */
+    /** A replica has it, from feature level 4 on disk, or its partition has no known replica. */
     READ,
     /** Its log cluster has failed, and it is not yet copied. */
     PINNED,
+    /** Replicas have it only in memory. Bounded and evicted as {@link #UNREAD} is. */
+    UNFLUSHED,
     /**
      * Bounded by {@link #isFullFor}, and evicted only above twice the limit. That takes a batch
      * larger than the limit, or hours of heartbeats without a replica.
@@ -47,8 +50,15 @@ public final class RetainedRecords {
   /** By partition whose replicas report their reads. All records of the others count as read. */
   private final Map<Integer, Position> readPositions = new HashMap<>();
 
+  /** By partition whose replicas report their flushes. For the others, a read counts as one. */
+  private final Map<Integer, Position> flushedPositions = new HashMap<>();
+
   private long retainedBytes;
   private long unreadBytes;
+
+  /** Includes {@code unreadBytes}. */
+  private long unflushedBytes;
+
   private long recordCount;
 
   public RetainedRecords(long maxBytes) {
@@ -105,20 +115,83 @@ public final class RetainedRecords {
     evictRecords();
   }
 
+  /** Notes that a replica of each partition has flushed up to its position. */
+  public void markFlushed(Map<Integer, Position> positions) {
+    positions.forEach((partition, position) ->
+        flushedPositions.merge(partition, position, BinaryOperator.maxBy(Position::compareTo)));
+    segments.keySet().stream()
+        .filter(id -> positions.containsKey(id.partition()))
+        .forEach(this::applyFlushedPosition);
+    markRead(positions);
+  }
+
   /**
-   * Returns whether {@code partition} must refuse batches until a replica reads on. Any partition
-   * may use the first half of the limit for unread records, and each has an equal share of the
-   * second, so that a partition without replicas stops no other.
+   * Notes the furthest replicas' commits, which stand in for the reports that a former writer
+   * lacks.
+   */
+  public void markReplicated(Map<Integer, Position> commits) {
+    Map<Integer, Position> flushes = new HashMap<>(commits);
+    flushes.keySet().retainAll(flushedPositions.keySet());
+    markFlushed(flushes);
+    markRead(commits);
+  }
+
+  /**
+   * Returns the ends to which the replicas of some partitions must flush, so that {@link
+   * #isFullFor} stays false: above half of the limit, those that have half of their share.
+   */
+  public Map<Integer, Position> listDueFlushes() {
+    Map<Integer, Position> ends = new HashMap<>();
+    if (unflushedBytes >= maxBytes / 2) {
+      Map<Integer, Long> bytesByPartition = sumByPartition(RetainedSegment::unflushedBytes);
+      segments.forEach((id, segment) -> {
+        if (bytesByPartition.getOrDefault(id.partition(), 0L)
+            >= maxBytes / 8 / bytesByPartition.size()) {
+          ends.merge(
+              id.partition(),
+              new Position(id.epoch(), segment.endOffset()),
+              BinaryOperator.maxBy(Position::compareTo));
+        }
+      });
+    }
+    return ends;
+  }
+
+  /**
+   * Returns whether {@code partition} must refuse batches until a replica reads on or flushes. Any
+   * partition may use half of the limit for unread records, and three quarters for unflushed ones.
+   * Each has an equal share of the rest, so that a partition without replicas stops no other.
    */
   public boolean isFullFor(int partition) {
-    if (unreadBytes < maxBytes / 2 || !readPositions.containsKey(partition)) {
+    return readPositions.containsKey(partition)
+        && (exceedsShare(partition, unreadBytes, maxBytes / 2, RetainedSegment::unreadBytes)
+            || exceedsShare(
+                partition, unflushedBytes, maxBytes / 4, RetainedSegment::unflushedBytes));
+  }
+
+  private boolean exceedsShare(
+      int partition, long totalBytes, long reservedBytes, ToLongFunction<RetainedSegment> measure) {
+    if (totalBytes < maxBytes - reservedBytes) {
       return false;
     }
-    Map<Integer, Long> bytesByPartition = new HashMap<>();
+    Map<Integer, Long> bytesByPartition = sumByPartition(measure);
+    return totalBytes >= maxBytes
+        || bytesByPartition.getOrDefault(partition, 0L) >= reservedBytes / bytesByPartition.size();
+  }
+
+  private Map<Integer, Long> sumByPartition(ToLongFunction<RetainedSegment> measure) {
+    Map<Integer, Long> sums = new HashMap<>();
     segments.forEach(
-        (id, segment) -> bytesByPartition.merge(id.partition(), segment.unreadBytes(), Long::sum));
-    return unreadBytes >= maxBytes
-        || bytesByPartition.getOrDefault(partition, 0L) >= maxBytes / 2 / bytesByPartition.size();
+        (id, segment) -> sums.merge(id.partition(), measure.applyAsLong(segment), Long::sum));
+    return sums;
+  }
+
+  private void applyFlushedPosition(SegmentId id) {
+    Position flushed = flushedPositions.get(id.partition());
+    changeSegment(
+        id,
+        segment ->
+            segment.markFlushed(flushed == null ? Long.MAX_VALUE : toEndOffset(id, flushed)));
   }
 
   /** Returns the prefix after which all confirmed records of {@code id} are retained. */
@@ -186,12 +259,13 @@ public final class RetainedRecords {
     if (!readPositions.containsKey(id.partition())) {
       changeSegment(id, segment -> segment.markRead(Long.MAX_VALUE));
     }
+    applyFlushedPosition(id);
     evictRecords();
   }
 
   private void evictRecords() {
     while (retainedBytes > maxBytes
-        && (retainedBytes > unreadBytes || retainedBytes > 2 * maxBytes)) {
+        && (retainedBytes > unflushedBytes || retainedBytes > 2 * maxBytes)) {
       SegmentId id =
           segments.entrySet().stream()
               .filter(entry -> entry.getValue().retainedBytes() > 0)
@@ -209,6 +283,9 @@ public final class RetainedRecords {
     RetainedSegment segment = entry.getValue();
     if (segment.unreadBytes() == segment.retainedBytes()) {
       return Priority.UNREAD;
+    }
+    if (segment.unflushedBytes() == segment.retainedBytes()) {
+      return Priority.UNFLUSHED;
     }
     if (pinnedIds.contains(entry.getKey())) {
       return Priority.PINNED;
@@ -229,7 +306,9 @@ public final class RetainedRecords {
     if (segment != null) {
       retainedBytes -= segment.retainedBytes();
       unreadBytes -= segment.unreadBytes();
+      unflushedBytes -= segment.unflushedBytes();
       change.accept(segment);
+      unflushedBytes += segment.unflushedBytes();
       unreadBytes += segment.unreadBytes();
       retainedBytes += segment.retainedBytes();
     }

@@ -64,6 +64,9 @@ final class RetainedSegment {
   /** The position in {@code entries} from which no replica has read them. */
   private long unreadPosition;
 
+  /** The position in {@code entries} from which no replica has flushed them. */
+  private long unflushedPosition;
+
   /** Only users' consumers need the records below this offset. */
   private long committedOffset;
 
@@ -88,6 +91,10 @@ final class RetainedSegment {
     return entries.end() - unreadPosition;
   }
 
+  long unflushedBytes() {
+    return entries.end() - Math.min(unreadPosition, unflushedPosition);
+  }
+
   long getOldestNumber() {
     return requireNonNull(oldest).number();
   }
@@ -101,10 +108,11 @@ final class RetainedSegment {
   }
 
   void markRead(long offset) {
-    Header header;
-    while ((header = findHeader(unreadPosition)) != null && header.offset() < offset) {
-      unreadPosition += header.entryBytes();
-    }
+    unreadPosition = skipEntries(unreadPosition, offset);
+  }
+
+  void markFlushed(long offset) {
+    unflushedPosition = skipEntries(unflushedPosition, offset);
   }
 
   Optional<Checkpoint> findStart() {
@@ -144,6 +152,7 @@ final class RetainedSegment {
       Header removed = requireNonNull(oldest);
       entries.removeBelow(entries.start() + removed.entryBytes());
       unreadPosition = Math.max(unreadPosition, entries.start());
+      unflushedPosition = Math.max(unflushedPosition, entries.start());
       start = removed.end();
       oldest = findHeader(entries.start());
     } while (start == null && oldest != null);
@@ -180,6 +189,19 @@ final class RetainedSegment {
       }
     }
     return records;
+  }
+
+  /**
+   * Returns the first position from {@code fromPosition} on that has no record below {@code
+   * offset}.
+   */
+  private long skipEntries(long fromPosition, long offset) {
+    long position = fromPosition;
+    Header header;
+    while ((header = findHeader(position)) != null && header.offset() < offset) {
+      position += header.entryBytes();
+    }
+    return position;
   }
 
   private @Nullable Header findHeader(long position) {

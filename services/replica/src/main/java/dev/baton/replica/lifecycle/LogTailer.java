@@ -83,6 +83,7 @@ final class LogTailer {
     this.onProgress = onProgress;
     this.tail = UnflushedBatches.startAt(committed);
     this.cursor = context.log().openCursor(files.partition(), committed);
+    cursor.setFlushedPosition(committed.position());
     this.lastFlushMs = loop.monotonicMs();
     context.flushes().addTailer(this);
   }
@@ -196,6 +197,7 @@ final class LogTailer {
         () -> {
           if (!isStopped) {
             cursor = context.log().openCursor(files.partition(), tail.checkpoint());
+            cursor.setFlushedPosition(committed.position());
             isReading = false;
           }
         });
@@ -252,7 +254,8 @@ final class LogTailer {
     return delaysBacklog
         || budget.isReadBlocked(heapBytes)
         || (readProblem != null && heapBytes > 0)
-        || (canFlush() && (hasFinishedReading() || computeFill() >= URGENT_FILL));
+        || (canFlush()
+            && (hasFinishedReading() || cursor.isFlushRequested() || computeFill() >= URGENT_FILL));
   }
 
   /**
@@ -299,6 +302,7 @@ final class LogTailer {
       return;
     }
     committed = flushed.checkpoint();
+    cursor.setFlushedPosition(committed.position());
     unflushedBoundaries.subList(0, boundaryCount).clear();
     UnflushedBatches remaining = tail.removePrefix(flushed);
     tail = remaining;

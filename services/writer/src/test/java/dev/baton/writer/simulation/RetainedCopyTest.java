@@ -6,12 +6,14 @@ import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LostRecordsException;
 import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
 import dev.baton.log.ReadResult;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.route.Segment;
 import dev.baton.log.simulation.SimulatedLogCluster.Fault;
 import dev.baton.log.simulation.Simulation;
+import dev.baton.log.write.WriterLimits;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Tables;
@@ -171,6 +173,44 @@ class RetainedCopyTest {
             .isEqualTo(Checkpoint.START);
       }
     }
+  }
+
+  /** The replica reads at once, flushes only on request, and loses its memory with the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerKeepsWhatNoReplicaHasFlushed(boolean canFlush) {
+    Scenario scenario =
+        new Scenario(
+            new Simulation(1), new WriterLimits(1_024, 16_384, 1_500, 600_000, 10_000, 100_000));
+    PartitionedLog log = scenario.cluster.getNode("reader-0").log().createReplicaView();
+    PartitionCursor cursor = log.openCursor(Scenario.PARTITION, Checkpoint.START);
+    Checkpoint flushed = Checkpoint.START;
+    Checkpoint read = flushed;
+    cursor.setFlushedPosition(flushed.position());
+    scenario.stopCommits();
+    scenario.simulation.advanceTime(1_000);
+
+    int ackCount = 0;
+    for (; ackCount < 200; ackCount++) {
+      History.Submission submission = scenario.sendBatch("ingest-1", 800);
+      if (!scenario.simulation.advanceUntil(1_000, submission::isAcked)) {
+        break;
+      }
+      while (read.position().compareTo(submission.lowestAck) <= 0) {
+        read = scenario.awaitResult(cursor.readNext()).checkpoint();
+      }
+      if (ackCount == 0 || (canFlush && cursor.isFlushRequested())) {
+        flushed = read;
+        cursor.setFlushedPosition(flushed.position());
+      }
+    }
+    cursor.close();
+    scenario.setFault("blue", Fault.DEAD);
+    scenario.waitUntilOn("green");
+
+    assertThat(scenario.readToTail(flushed).getLast().checkpoint().sequence())
+        .isGreaterThanOrEqualTo(read.sequence());
+    assertThat(ackCount == 200).as("whether all batches were acked").isEqualTo(canFlush);
   }
 
   /** Appends two batches, the second in fragments, for a consumer that has committed nothing. */
