@@ -25,7 +25,10 @@ final class SnapshotSchedule {
       Math.ceilDiv(EnvironmentEntry.ENCODED_BYTES, BinaryFields.BATCH_ID_BYTES);
   private static final int MIN_RELEASED_BYTES_PER_ID = 4 * BinaryFields.BATCH_ID_BYTES;
 
-  /** Limits early snapshots to 1/64 of the log's bytes. */
+  /**
+   * An early snapshot follows 64 times the previous one's size. The next one's size would grow with
+   * the burst, so that small batches never reach that ratio.
+   */
   private static final int BURST_BYTES_PER_ID = 64 * BinaryFields.BATCH_ID_BYTES;
 
   private static final int MIN_BURST_BYTES = 128 << 10;
@@ -50,6 +53,7 @@ final class SnapshotSchedule {
   private long endIndex;
   private long nextSliceMs;
   private long nextSnapshotMs;
+  private long previousIdCount;
   private long batchBytesSinceStart;
   private long recordCountSinceStart;
 
@@ -97,6 +101,7 @@ final class SnapshotSchedule {
     nextSnapshotMs = nowMs + context.random().nextLong(intervalMs * 3 / 4, intervalMs * 5 / 4);
     batchBytesSinceStart = 0;
     recordCountSinceStart = 0;
+    previousIdCount = measureSnapshot();
   }
 
   void countBatchBytes(int byteCount) {
@@ -107,9 +112,7 @@ final class SnapshotSchedule {
   Slice takeSlice(long nowMs) {
     recordCountSinceStart++;
     int idCount = state.window().idCount();
-    if (snapshotStart == null
-        && isSnapshotDue(
-            nowMs, idCount + (long) IDS_PER_ENTRY * state.environments().entryCount())) {
+    if (snapshotStart == null && isSnapshotDue(nowMs, measureSnapshot())) {
       beginSnapshot(nowMs);
     }
     if (snapshotStart == null || nowMs < nextSliceMs) {
@@ -139,10 +142,16 @@ final class SnapshotSchedule {
     return context.limits().maxGroupBytes() / 2 / IdRun.MAX_BYTES_PER_ID;
   }
 
+  /** Returns the size of a snapshot, in batch IDs. */
+  private long measureSnapshot() {
+    return state.window().idCount() + (long) IDS_PER_ENTRY * state.environments().entryCount();
+  }
+
   private boolean isSnapshotDue(long nowMs, long idCount) {
     return nowMs >= nextSnapshotMs
         ? batchBytesSinceStart + recordCountSinceStart * RECORD_COST_BYTES
             >= idCount * MIN_RELEASED_BYTES_PER_ID
-        : batchBytesSinceStart >= Math.max(MIN_BURST_BYTES, idCount * BURST_BYTES_PER_ID);
+        : batchBytesSinceStart >= Math.max(MIN_BURST_BYTES, previousIdCount * BURST_BYTES_PER_ID)
+            && batchBytesSinceStart >= idCount * MIN_RELEASED_BYTES_PER_ID;
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.writer.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
@@ -11,6 +12,7 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.map.StaleMapException;
+import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
 import dev.baton.logclient.protocol.AppendReply;
@@ -18,6 +20,7 @@ import dev.baton.logclient.protocol.AppendRequest;
 import dev.baton.logclient.protocol.MapCondition;
 import dev.baton.logclient.protocol.SendOrder;
 import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.node.PartitionStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -190,6 +193,36 @@ class DeduplicationTest {
                     scenario.history.resendBatch(scenario.getLog("ingest-0"), submission))
                 .toList()));
     scenario.workload.finishAndCheck();
+  }
+
+  @Test
+  void burstOfSmallBatchesCanBeTrimmed() {
+    List<History.Submission> burst = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      burst.add(scenario.sendBatch("ingest-0", 500));
+      scenario.simulation.advanceTime(10);
+    }
+
+    assertThat(scenario.getWriterStatus().recoveryStart()).isGreaterThan(burst.get(200).lowestAck);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K35", message = "recovery start of a full log")
+  void logThatFillsBetweenTwoSnapshotsCanBeTrimmed() {
+    Position recoveryStart = scenario.getWriterStatus().recoveryStart();
+    History.Submission last = scenario.appendBatch("ingest-0");
+    SimulatedCluster.LOG_CLUSTERS.forEach(
+        name -> scenario.setFault(name, SimulatedLogCluster.Fault.FULL));
+    scenario.resumeCommits();
+    scenario.simulation.advanceTime(60_000);
+
+    assertThat(
+            scenario.cluster.listWriterStatuses(Scenario.PARTITION).stream()
+                .map(PartitionStatus.Writing::recoveryStart)
+                .findFirst()
+                .orElse(recoveryStart))
+        .as("recovery start of a full log")
+        .isGreaterThan(last.lowestAck);
   }
 
   @Test
