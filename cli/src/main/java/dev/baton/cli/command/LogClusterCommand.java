@@ -136,15 +136,24 @@ public final class LogClusterCommand {
               names = "--accept-data-loss",
               description =
                   "Continue the waiting partitions and consumers with a gap. This cannot be undone.")
-          boolean isLossAccepted) {
+          boolean isLossAccepted,
+      @Option(
+              names = "--assume-stopped",
+              split = ",",
+              paramLabel = "NODE",
+              description =
+                  "Unreachable nodes of which you have made sure that they are not running.")
+          @Nullable List<String> stoppedNames) {
+    Map<String, Object> body = new HashMap<>(Map.of("accept_data_loss", isLossAccepted));
+    if (stoppedNames != null) {
+      body.put("assume_stopped", stoppedNames.stream().map(String::strip).toList());
+    }
     AdminOutput.printReply(
         cluster,
         cluster
             .connectAdmin()
             .withTimeout(ABANDON_TIMEOUT)
-            .post(
-                PATH + "/" + ApiClient.encodeSegment(name) + "/abandon",
-                Map.of("accept_data_loss", isLossAccepted)),
+            .post(PATH + "/" + ApiClient.encodeSegment(name) + "/abandon", body),
         LogClusterCommand::printLoss);
   }
 

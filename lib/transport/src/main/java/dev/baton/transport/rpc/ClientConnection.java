@@ -11,9 +11,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -170,8 +172,11 @@ final class ClientConnection extends FrameHandler {
             .connect(address);
     channel = connected.channel();
     connected.addListener(outcome -> {
-      if (!outcome.isSuccess()) {
-        closeConnection(describeCause(outcome.cause()));
+      Throwable cause = outcome.cause();
+      if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+        closeConnection(new ConnectionRefusedException(describeFailure(describeCause(cause))));
+      } else if (cause != null) {
+        closeConnection(describeCause(cause));
       }
     });
   }
@@ -238,10 +243,13 @@ final class ClientConnection extends FrameHandler {
   }
 
   private void closeConnection(String reason) {
+    closeConnection(createFailure(reason));
+  }
+
+  private void closeConnection(UnavailableException failure) {
     if (closeCause != null) {
       return;
     }
-    UnavailableException failure = createFailure(reason);
     closeCause = failure;
     onClosed.accept(this);
     if (channel != null) {
@@ -252,7 +260,11 @@ final class ClientConnection extends FrameHandler {
   }
 
   private UnavailableException createFailure(String reason) {
-    return new UnavailableException(methodName + " to " + target + ": " + reason);
+    return new UnavailableException(describeFailure(reason));
+  }
+
+  private String describeFailure(String reason) {
+    return methodName + " to " + target + ": " + reason;
   }
 
   /** Omits the prefix of Netty's native transport, such as "finishConnect(..) failed: ". */

@@ -130,6 +130,13 @@ class RpcTest {
   }
 
   @Test
+  void closedPortIsReportedAsARefusal() {
+    server.close();
+
+    assertThatThrownBy(() -> callNumber(1)).isInstanceOf(ConnectionRefusedException.class);
+  }
+
+  @Test
   void keepsTheConnectionToAPeerThatIsOnlyStalled() {
     server.close();
     try (NetworkThreads serverThread = new NetworkThreads(1);

@@ -2,11 +2,14 @@ package dev.baton.log.format;
 
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.UnsupportedVersionException;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** Converts records to and from the format that this package describes. */
@@ -82,6 +85,20 @@ public final class RecordCodec {
                   BinaryFields.readString(buffer)));
       case COPY -> new LogRecord.Copy(BinaryFields.readRecords(buffer));
       default -> throw describeCorruption(segment, record, "has unknown kind " + kind);
+    };
+  }
+
+  /**
+   * Returns the prefix that ends with {@code stored}, unless that is a header or a batch is
+   * unfinished.
+   */
+  public static Optional<Checkpoint> decodePrefix(SegmentId segment, SegmentRecord stored) {
+    return switch (decodeRecord(segment, stored)) {
+      case LogRecord.Fragment fragment when !fragment.isLast() -> Optional.empty();
+      case LogRecord.Stamped stamped ->
+          Optional.of(
+              stamped.stamp().toCheckpoint(new Position(segment.epoch(), stored.offset() + 1)));
+      default -> Optional.empty();
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.log.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.ConflictException;
 import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
@@ -12,6 +14,7 @@ import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.state.PartitionState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     feature level 3
  * @param intactEnd the end of the records that the log cluster still has, and that readers get
  *     before the gap. Absent if there are none, and below feature level 4
+ * @param intactStart present if those records are in the pending successor, on another log cluster,
+ *     and then their start
  */
 public record Abandonment(
     SegmentId segment,
@@ -39,7 +44,8 @@ public record Abandonment(
     @Nullable Integer surveyedNextEpoch,
     @Nullable List<SequenceRange> lostRanges,
     @Nullable List<String> readers,
-    @Nullable Checkpoint intactEnd) {
+    @Nullable Checkpoint intactEnd,
+    @Nullable Checkpoint intactStart) {
   /** Creates the command for a segment of which no record is left. */
   public Abandonment(
       SegmentId segment,
@@ -57,6 +63,7 @@ public record Abandonment(
         surveyedNextEpoch,
         lostRanges,
         readers,
+        null,
         null);
   }
 
@@ -86,9 +93,10 @@ public record Abandonment(
           if (!route.currentSegment().id().equals(segment)) {
             throw new ConflictException("segment " + segment + " has ended by now");
           }
+          Route readable = intactStart == null ? route : skipLostCluster(route);
           return replay
-              .readLastRecord(route.currentSegment(), end.offset())
-              .thenComposeAsync(last -> replay.recoverState(route, end, last), context.loop());
+              .readLastRecord(readable.currentSegment(), end.offset())
+              .thenComposeAsync(last -> replay.recoverState(readable, end, last), context.loop());
         })
         .thenRunAsync(replay::applyRecoveredState, context.loop())
         .thenApply(_ -> state);
@@ -118,24 +126,47 @@ public record Abandonment(
         .thenApply(next -> new ResumedSegment(next, resumed.resultNow()));
   }
 
-  /** A lost marker may have let readers into a pending successor, so that gets a gap too. */
-  private Route addSuccessor(Route route, Segment next) {
-    Route begun =
-        route
-            .pendingSegment()
-            .map(pending -> abandonCurrent(route, pending.withState(new SegmentState.Open())))
-            .orElse(route);
-    return abandonCurrent(begun, next);
+  /**
+   * Returns a route on which a replay reads the pending successor, and nothing of the lost cluster.
+   */
+  private Route skipLostCluster(Route route) {
+    String lostCluster = route.currentSegment().logCluster();
+    Route begun = beginPending(route);
+    return begun.withSegments(
+        begun.segments().stream()
+            .map(listed ->
+                listed.logCluster().equals(lostCluster)
+                    ? listed.withState(new SegmentState.Abandoned(requireNonNull(listed.end())))
+                    : listed)
+            .toList());
   }
 
-  private Route abandonCurrent(Route route, Segment next) {
-    SegmentId id = route.currentSegment().id();
-    Checkpoint end = createEnd(id);
-    List<LostRange> ranges =
-        intactEnd != null && id.equals(segment)
-            ? List.of(new LostRange(intactEnd.position().offset(), intactEnd.sequence(), end))
-            : List.of();
-    return route.withSuccessor(new SegmentState.Abandoned(end, ranges), next);
+  /** A lost marker may have let readers into a pending successor, so that gets a gap too. */
+  private Route beginPending(Route route) {
+    Checkpoint gapEnd = createEnd(segment);
+    Checkpoint end =
+        intactStart == null
+            ? gapEnd
+            : new Checkpoint(gapEnd.position(), intactStart.sequence(), intactStart.checksum());
+    return route
+        .pendingSegment()
+        .map(pending ->
+            route.withSuccessor(
+                new SegmentState.Abandoned(end), pending.withState(new SegmentState.Open())))
+        .orElse(route);
+  }
+
+  private Route addSuccessor(Route route, Segment next) {
+    Route begun = beginPending(route);
+    Checkpoint end = createEnd(begun.currentSegment().id());
+    List<LostRange> ranges = new ArrayList<>();
+    if (intactStart != null) {
+      ranges.add(new LostRange(0, intactStart.sequence(), intactStart));
+    }
+    if (intactEnd != null) {
+      ranges.add(new LostRange(intactEnd.position().offset(), intactEnd.sequence(), end));
+    }
+    return begun.withSuccessor(new SegmentState.Abandoned(end, ranges), next);
   }
 
   private Checkpoint createEnd(SegmentId id) {

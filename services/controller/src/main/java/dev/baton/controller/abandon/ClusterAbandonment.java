@@ -102,11 +102,18 @@ public final class ClusterAbandonment {
    * isLossAccepted}.
    */
   public LossReport abandonLogCluster(String name, boolean isLossAccepted) {
+    return abandonLogCluster(name, isLossAccepted, List.of());
+  }
+
+  /** {@code stoppedNames} are unreachable nodes that the operator knows to have stopped. */
+  public LossReport abandonLogCluster(
+      String name, boolean isLossAccepted, List<String> stoppedNames) {
     ClusterSnapshot snapshot = snapshots.get();
     if (!snapshot.logClusters().containsKey(name)) {
       throw new BatonException(
           ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
     }
+    UnreachableNodes unreachable = new UnreachableNodes(rpc, snapshot, stoppedNames);
     // Listed first, so that the commands follow the last failed fence without a delay.
     List<String> destinations = listDestinations(name, snapshot);
     SegmentProbe probe = createProbe(name, isLossAccepted ? fenceRetryMs : 0);
@@ -123,6 +130,7 @@ public final class ClusterAbandonment {
                 .toList(),
             damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
     if (isLossAccepted) {
+      unreachable.requireUninvolved(damages);
       LOG.warn("Abandoning log cluster {}: {}", name, report);
       continuePartitions(name, damages, destinations, snapshot);
       releaseLostSegments(name, damages);
@@ -145,9 +153,9 @@ public final class ClusterAbandonment {
 
   private List<PartitionDamage> inspectPartitions(
       String name, ClusterSnapshot snapshot, SegmentProbe probe, boolean hasQuorum) {
-    boolean keepsRecords = hasQuorum && features.isEnabled(Feature.PARTIAL_ABANDONMENT);
+    boolean keepsRecords = features.isEnabled(Feature.PARTIAL_ABANDONMENT);
     Map<SegmentId, Long> lostOffsets =
-        keepsRecords
+        keepsRecords && hasQuorum
             ? Futures.awaitResult(stores.getStore(name).thenCompose(SegmentStore::findLostOffsets))
             : Map.of();
     DamageInspector inspector = new DamageInspector(name, snapshot, probe, lostOffsets, rpc);
@@ -165,8 +173,8 @@ public final class ClusterAbandonment {
           awaitAll(
               damages.stream()
                   .map(damage ->
-                      IntactPrefix.findEnd(probe, damage)
-                          .thenApply(end -> damage.withIntactEnd(end.orElse(null)))));
+                      IntactPrefix.findPrefix(probe, damage, hasQuorum)
+                          .thenApply(prefix -> damage.withIntactPrefix(prefix.orElse(null)))));
     }
     // Read last, because the nodes release what the readers commit during the inspection.
     List<ConsumerProgress> consumers =
@@ -199,11 +207,11 @@ public final class ClusterAbandonment {
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     awaitAll(
         damages.stream()
-            .map(damage ->
-                abandonEndedSegments(
-                    damage,
-                    requireNonNull(routes.get(damage.route().partition())).currentSegment(),
-                    snapshot)));
+            .map(damage -> {
+              Route latest = requireNonNull(routes.get(damage.route().partition()));
+              return abandonEndedSegments(
+                  damage.withCopiesOf(latest), latest.currentSegment(), snapshot);
+            }));
   }
 
   /** The abandoned cluster comes last; it may have new disks. */
@@ -282,6 +290,7 @@ public final class ClusterAbandonment {
   private CompletableFuture<Integer> sendCommand(
       PartitionDamage damage, List<String> destinations, ClusterSnapshot snapshot) {
     LossReport.PartitionLoss loss = damage.describeLostEnd();
+    IntactPrefix intact = damage.intact();
     String destination =
         Optional.ofNullable(damage.route().departure())
             .map(Departure::logCluster)
@@ -304,7 +313,8 @@ public final class ClusterAbandonment {
             features.isEnabled(Feature.RECORDED_LEASES) ? damage.route().nextEpoch() : null,
             hasExactIds ? damage.listUnreplicatedRanges() : null,
             hasExactIds ? readers : null,
-            damage.intactEnd()),
+            intact == null ? null : intact.end(),
+            intact == null ? null : intact.successorStart()),
         COMMAND_TIMEOUT_MS);
   }
 

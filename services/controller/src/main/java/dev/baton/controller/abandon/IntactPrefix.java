@@ -9,26 +9,32 @@ import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The consecutive records that the servers still have of a current segment that cannot be fenced.
- * Readers get them before the gap. Its lost writer may have acked later ones, so there always is a
- * gap.
+ * The consecutive records that are left of a lost writer whose segment cannot be fenced. Readers
+ * get them before the gap. The writer may have acked later ones, so there always is a gap.
+ *
+ * @param successorStart present if they are in the pending successor, and then their start
  */
-final class IntactPrefix {
-  private IntactPrefix() {}
-
-  /** Completes with the end of those records, or with nothing. Changes no record. */
-  static CompletableFuture<Optional<Checkpoint>> findEnd(
-      SegmentProbe probe, PartitionDamage damage) {
+record IntactPrefix(@Nullable Checkpoint successorStart, Checkpoint end) {
+  /** Completes with nothing if no record is left. Changes no record. */
+  static CompletableFuture<Optional<IntactPrefix>> findPrefix(
+      SegmentProbe probe, PartitionDamage damage, boolean hasQuorum) {
     Segment segment = damage.route().currentSegment();
+    Segment pending = damage.route().pendingSegment().orElse(null);
+    if (!damage.isCurrentSegmentLost() || !damage.isWriterLost()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    if (pending != null && !pending.logCluster().equals(segment.logCluster())) {
+      return findInSuccessor(probe, pending);
+    }
     // The successor replays the batch IDs, which may take earlier segments.
-    if (!damage.lostIds().equals(Set.of(segment.id()))
-        || !damage.isWriterLost()
-        || damage.route().pendingSegment().isPresent()) {
+    if (!hasQuorum || !damage.lostIds().equals(Set.of(segment.id())) || pending != null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return probe
@@ -40,7 +46,8 @@ final class IntactPrefix {
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : probe
                     .readRecord(segment, offset - 1)
-                    .thenApply(last -> decodeEnd(segment.id(), last)));
+                    .thenApply(last ->
+                        decodeEnd(segment.id(), last).map(end -> new IntactPrefix(null, end))));
   }
 
   /**
@@ -53,6 +60,40 @@ final class IntactPrefix {
         .filter(range -> range.end().position().offset() == SegmentState.Abandoned.UNKNOWN_OFFSET)
         .map(range -> store.forceEnd(segment.id(), range.firstOffset()))
         .orElseGet(CompletableFuture::allOf);
+  }
+
+  /** The writer continues there once its marker is confirmed, before the route shows that. */
+  private static CompletableFuture<Optional<IntactPrefix>> findInSuccessor(
+      SegmentProbe probe, Segment pending) {
+    return probe
+        .readLastRecord(pending)
+        .thenCompose(last ->
+            last.flatMap(record -> decodeEnd(pending.id(), record))
+                .map(end ->
+                    findFirstStamp(probe, pending, 0, end.position().offset())
+                        .thenApply(first -> first.map(start -> new IntactPrefix(start, end))))
+                .orElse(CompletableFuture.completedFuture(Optional.empty())));
+  }
+
+  /** The checksum at the start was in the lost marker, so readers begin after this record. */
+  private static CompletableFuture<Optional<Checkpoint>> findFirstStamp(
+      SegmentProbe probe, Segment segment, long fromOffset, long endOffset) {
+    if (fromOffset >= endOffset) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return probe
+        .stores()
+        .useReader(
+            segment.logCluster(),
+            segment.id(),
+            reader -> reader.readRecords(fromOffset, endOffset, 1))
+        .thenApply(List::getFirst)
+        .thenCompose(record -> {
+          Optional<Checkpoint> start = RecordCodec.decodePrefix(segment.id(), record);
+          return start.isPresent()
+              ? CompletableFuture.completedFuture(start)
+              : findFirstStamp(probe, segment, record.offset() + 1, endOffset);
+        });
   }
 
   private static Optional<Checkpoint> decodeEnd(SegmentId id, SegmentRecord last) {

@@ -6,7 +6,6 @@ import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LogMismatchException;
-import dev.baton.log.Position;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.route.LostRange;
@@ -46,14 +45,11 @@ record LostRangeScan(Segment segment, SegmentReader reader) {
       for (SegmentRecord record : records) {
         offset = record.offset() + 1;
         // A reader can verify batches only from a stamp on, so the range includes its record.
-        if (RecordCodec.decodeRecord(segment.id(), record) instanceof LogRecord.Stamped stamped
-            && !(stamped instanceof LogRecord.Fragment fragment && !fragment.isLast())) {
-          sequence = stamped.stamp().sequence();
+        Checkpoint prefix = RecordCodec.decodePrefix(segment.id(), record).orElse(null);
+        if (prefix != null) {
+          sequence = prefix.sequence();
           if (open != null) {
-            Position next = new Position(segment.id().epoch(), offset);
-            ranges.add(
-                new LostRange(
-                    open.firstOffset(), open.firstSequence(), stamped.stamp().toCheckpoint(next)));
+            ranges.add(new LostRange(open.firstOffset(), open.firstSequence(), prefix));
             open = null;
           }
         }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param losses the segments of {@code route}, and their copies, that the cluster cannot serve.
  *     Each has its lost ranges, or none if it is lost whole
  * @param knowledge by lost segment, and then by the name of a live ingest node
- * @param intactEnd see {@link IntactPrefix}
+ * @param intact what is left of a lost writer's last records
  * @param readerSequences by consumer key: what it has applied if it reports that, or else committed
  */
 record PartitionDamage(
@@ -37,7 +37,7 @@ record PartitionDamage(
     boolean isSystem,
     Map<SegmentId, List<LostRange>> losses,
     Map<SegmentId, Map<String, SegmentKnowledge>> knowledge,
-    @Nullable Checkpoint intactEnd,
+    @Nullable IntactPrefix intact,
     Map<String, Long> readerSequences) {
   /**
    * More events than a writer acks in an hour, so that no sequence is used twice. After a crash of
@@ -48,12 +48,23 @@ record PartitionDamage(
   /** The events of a lost segment that the ingest node {@code nodeName} has in memory. */
   record RetainedEvents(String nodeName, long firstSequence) {}
 
-  PartitionDamage withIntactEnd(@Nullable Checkpoint end) {
-    return new PartitionDamage(route, isSystem, losses, knowledge, end, readerSequences);
+  PartitionDamage withIntactPrefix(@Nullable IntactPrefix prefix) {
+    return new PartitionDamage(route, isSystem, losses, knowledge, prefix, readerSequences);
+  }
+
+  /** Returns the damage with the copies that were recorded after the inspection. */
+  PartitionDamage withCopiesOf(Route latest) {
+    Route updated =
+        route.withSegments(
+            route.segments().stream()
+                .map(segment ->
+                    segment.withCopy(latest.findSegment(segment.id()).orElse(segment).copy()))
+                .toList());
+    return new PartitionDamage(updated, isSystem, losses, knowledge, intact, readerSequences);
   }
 
   PartitionDamage withReaderSequences(Map<String, Long> sequences) {
-    return new PartitionDamage(route, isSystem, losses, knowledge, intactEnd, sequences);
+    return new PartitionDamage(route, isSystem, losses, knowledge, intact, sequences);
   }
 
   Set<SegmentId> lostIds() {
@@ -185,7 +196,7 @@ record PartitionDamage(
   }
 
   private long getIntactSequence() {
-    return intactEnd == null ? 0 : intactEnd.sequence();
+    return intact == null ? 0 : intact.end().sequence();
   }
 
   private long findReplicatedSequence() {
@@ -208,8 +219,11 @@ record PartitionDamage(
             Math.min(
                 findSurvivingCopy(segment).map(copy -> copy.start().sequence()).orElse(endSequence),
                 findRetainedEvents(segment).map(RetainedEvents::firstSequence).orElse(endSequence));
-        if (segment.end() == null && intactEnd != null) {
-          ranges.add(new SequenceRange(intactEnd.sequence(), endSequence));
+        if (segment.end() == null && intact != null) {
+          if (intact.successorStart() != null) {
+            ranges.add(new SequenceRange(firstSequence, intact.successorStart().sequence()));
+          }
+          ranges.add(new SequenceRange(intact.end().sequence(), endSequence));
         } else if (lostRanges.isEmpty()) {
           // An earlier abandonment has reported its gap at the end, which includes the margin.
           long storedSequence =

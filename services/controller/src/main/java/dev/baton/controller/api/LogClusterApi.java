@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ public final class LogClusterApi {
       @Nullable JsonNode clientProperties,
       @Nullable Boolean fallback) {}
 
-  record AbandonRequest(boolean acceptDataLoss) {}
+  record AbandonRequest(boolean acceptDataLoss, @Nullable List<String> assumeStopped) {}
 
   record RetirementRefusal(String error, List<String> neededBy) {}
 
@@ -174,11 +175,14 @@ public final class LogClusterApi {
 
   private LossReport abandonLogCluster(HttpRequest request) {
     cluster.watchFeatures().requireFeature(Feature.EVACUATION, "abandoning a log cluster");
-    boolean isLossAccepted =
+    AbandonRequest body =
         request.body().length > 0
-            && Json.parse(request.body(), AbandonRequest.class).acceptDataLoss();
+            ? Json.parse(request.body(), AbandonRequest.class)
+            : new AbandonRequest(false, null);
     return abandonment.abandonLogCluster(
-        request.pathParameter("name").toLowerCase(Locale.ROOT), isLossAccepted);
+        request.pathParameter("name").toLowerCase(Locale.ROOT),
+        body.acceptDataLoss(),
+        Objects.requireNonNullElse(body.assumeStopped(), List.of()));
   }
 
   private HttpResponse retireLogCluster(String name) {

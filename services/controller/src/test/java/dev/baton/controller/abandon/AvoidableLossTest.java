@@ -3,6 +3,7 @@ package dev.baton.controller.abandon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.common.Endpoint;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
@@ -23,11 +24,19 @@ import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.write.Abandonment;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.registry.ConsumerProgress;
+import dev.baton.metadata.registry.ConsumerRegistration;
 import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.rpc.ConnectionRefusedException;
+import dev.baton.transport.rpc.RpcClient;
+import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +52,10 @@ class AvoidableLossTest {
   private static final long RETAINED_SEQUENCE = 30;
 
   private final FakeCluster cluster = new FakeCluster(1).createPartitions();
+  private final Map<String, UnavailableException> callFailures = new ConcurrentHashMap<>();
+  private final List<Abandonment> commands = new CopyOnWriteArrayList<>();
   private boolean isRetaining;
+  private boolean isWriterLost;
 
   @BeforeEach
   void commitProgress() {
@@ -137,14 +149,64 @@ class AvoidableLossTest {
     assertThat(getFirstSegment().needsCluster("blue", new Position(1, 80))).isFalse();
   }
 
-  /** Gives each other record of the first segment one event. */
+  @Test
+  void recordsOfAPendingSuccessorOnAnotherClusterAreKept() {
+    cluster.prepareHandoff(0, "green");
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+    stampRecords("green", _ -> false);
+
+    assertThat(abandonBlue(true).consumers())
+        .containsExactly(new LossReport.ConsumerLoss("user:export", 0, 30, 71));
+
+    assertThat(commands)
+        .singleElement()
+        .returns(FakeCluster.createCheckpoint(2, 1), Abandonment::intactStart)
+        .returns(FakeCluster.createCheckpoint(2, 100), Abandonment::intactEnd);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ingest-1, true", "ingest-1, false", "query-2, true", "query-2, false"})
+  void refusesWhileAWriterOrAReplicaMayRunBehindACut(String nodeName, boolean isConnectionRefused) {
+    cluster.startNode("ingest-2", Role.INGEST, "b");
+    cluster.putEntry(
+        Tables.PLACEMENTS,
+        0,
+        new Placement(0, List.of("ingest-1", "ingest-2"), List.of("query-2"), List.of()));
+    new ConsumerRegistration(cluster.metadata, ConsumerProgress.Kind.REPLICA, "query-2")
+        .registerPartitions(List.of(0))
+        .join();
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+    cluster.setSilence(nodeName, 60_000);
+    callFailures.put(nodeName, new UnavailableException("timed out"));
+
+    assertThat(abandonBlue(false).partitions()).hasSize(1);
+    assertThatThrownBy(() -> abandonBlue(true))
+        .hasMessageEndingWith("--assume-stopped " + nodeName);
+    assertThat(commands).isEmpty();
+
+    if (isConnectionRefused) {
+      callFailures.put(nodeName, new ConnectionRefusedException("Connection refused"));
+      abandonBlue(true);
+    } else {
+      abandonBlue(true, nodeName);
+    }
+    assertThat(commands).hasSize(1);
+  }
+
   private void loseRecords(long firstOffset, LongPredicate isLost) {
     cluster.getStore("blue").setLostOffsets(Map.of(FIRST_ID, firstOffset));
+    stampRecords("blue", isLost);
+  }
+
+  /** Gives one event to each record, except the lost ones of the first segment. */
+  private void stampRecords(String logCluster, LongPredicate isLost) {
     cluster
-        .getStore("blue")
+        .getStore(logCluster)
         .setReadFilter((id, records) -> {
           long offset = records.getFirst().offset();
-          Checkpoint end = FakeCluster.createCheckpoint(1, offset + 1);
+          Checkpoint end = FakeCluster.createCheckpoint(id.epoch(), offset + 1);
           RecordState stamp =
               new RecordState(end.sequence(), end.checksum(), 0, 0, 0, Checkpoint.START.position());
           byte[] bytes = RecordCodec.encodeRecord(new LogRecord.Group(stamp, List.of(), List.of()));
@@ -154,15 +216,28 @@ class AvoidableLossTest {
         });
   }
 
-  private LossReport abandonBlue(boolean isLossAccepted) {
+  private LossReport abandonBlue(boolean isLossAccepted, String... stoppedNames) {
+    RpcClient nodes =
+        FakeCluster.createRpcClient((_, request) -> Json.toBytes(answerRequest(request)));
+    RpcClient rpc =
+        new RpcClient() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+            UnavailableException failure = callFailures.get(target.host());
+            return failure == null
+                ? nodes.call(target, method, request, timeoutMs)
+                : CompletableFuture.failedFuture(failure);
+          }
+        };
     return new ClusterAbandonment(
             cluster.metadata,
-            FakeCluster.createRpcClient((_, request) -> Json.toBytes(answerRequest(request))),
+            rpc,
             cluster.getStores(),
             cluster::takeSnapshot,
             FeatureGate.ALL_ENABLED,
             0)
-        .abandonLogCluster("blue", isLossAccepted);
+        .abandonLogCluster("blue", isLossAccepted, List.of(stoppedNames));
   }
 
   private Object answerRequest(Object request) {
@@ -171,9 +246,10 @@ class AvoidableLossTest {
       case SegmentId id ->
           new AbandonMethods.SegmentKnowledge(
               100,
-              id.equals(route.currentSegment().id()),
+              !isWriterLost && id.equals(route.currentSegment().id()),
               isRetaining && id.equals(FIRST_ID) ? RETAINED_SEQUENCE : 100);
       case Abandonment command -> {
+        commands.add(command);
         cluster.evacuatePartition(0, command.destination());
         yield 2;
       }

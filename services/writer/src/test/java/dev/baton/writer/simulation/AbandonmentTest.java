@@ -2,6 +2,7 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
@@ -11,15 +12,20 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.SequenceRange;
+import dev.baton.log.format.RecordCodec;
 import dev.baton.log.map.FencedLog;
+import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.simulation.SimulatedLogCluster.Fault;
+import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.IdRemoval;
 import dev.baton.logclient.RemotePartitionedLog;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.SimulatedMetadata;
+import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -132,7 +138,8 @@ class AbandonmentTest {
                           2,
                           null,
                           null,
-                          intactEnd),
+                          intactEnd,
+                          null),
                       5_000);
           simulation.advanceUntil(5_000, epoch::isDone);
           assertThat(epoch).isCompleted();
@@ -152,6 +159,142 @@ class AbandonmentTest {
                       .filter(Objects::nonNull))
               .containsExactly(new SequenceRange(2, RESUME_SEQUENCE));
         });
+  }
+
+  /** The writer loses the controllers after it has recorded the pending successor. */
+  @Test
+  void readersGetWhatWasAckedInAPendingSuccessor() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+          PartitionedLog log = cluster.startNode("client").log();
+          appendBatch(simulation, log, 1);
+          Route before = cluster.findRoute(0).orElseThrow();
+          cluster.sendHandoff(0, "green", List.of());
+          simulation.advanceTime(2_000);
+          appendBatch(simulation, log, 2);
+          Segment successor = cluster.getCurrentSegment(0);
+          cluster.getLogCluster("blue").setFault(Fault.DEAD);
+          cluster.listNodeNames().forEach(name -> cluster.getNode(name).process().crash());
+          cluster.putEntry(Tables.ROUTES, "0", before.withPending(successor));
+          cluster.listNodeNames().forEach(cluster::startNode);
+          simulation.advanceTime(10_000);
+          SegmentStore green = cluster.getLogCluster("green").store();
+          List<Checkpoint> prefixes =
+              green
+                  .openReader(successor.id())
+                  .readRecords(0, green.fenceSegment(successor.id()).join(), 1 << 20)
+                  .join()
+                  .stream()
+                  .flatMap(record -> RecordCodec.decodePrefix(successor.id(), record).stream())
+                  .toList();
+
+          sendAbandonment(
+              cluster,
+              new Abandonment(
+                  before.currentSegment().id(),
+                  2,
+                  RESUME_SEQUENCE,
+                  "green",
+                  3,
+                  List.of(new SequenceRange(0, 1), new SequenceRange(2, Long.MAX_VALUE)),
+                  null,
+                  prefixes.getLast(),
+                  prefixes.getFirst()));
+          PartitionedLog restartedLog = cluster.getNode("client").log();
+          List.of(1, 2, 3).forEach(number -> appendBatch(simulation, restartedLog, number));
+
+          List<ReadResult> results =
+              readUntil(simulation, restartedLog, Checkpoint.START, RESUME_SEQUENCE + 2);
+          assertThat(results.stream().map(ReadResult::gap).filter(Objects::nonNull))
+              .containsExactly(new SequenceRange(0, 1), new SequenceRange(2, RESUME_SEQUENCE));
+          assertThat(results)
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .containsExactly(2L, 1L, 3L);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K2", message = "ack after the abandonment")
+  void writerThatKeepsItsClusterBehindACutAcksNothing() {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog oldLog = cluster.getNode("ingest-0").log();
+    appendBatch(simulation, oldLog, 1);
+    for (String peer :
+        List.of("ingest-1", "ingest-2", SimulatedMetadata.HOST, SimulatedMetadata.WATCH_HOST)) {
+      cluster.network().cutLink(peer, "blue");
+      cluster.network().cutLink(peer, "ingest-0");
+    }
+    simulation.advanceTime(10_000);
+    abandonAbove(cluster, 1);
+
+    CompletableFuture<Position> ack = sendBatch(oldLog, 2);
+    simulation.advanceTime(12_000);
+
+    assertThat(ack).as("ack after the abandonment").isCompletedExceptionally();
+  }
+
+  /** A replica has stored the batch, but every process that knew its ID has restarted. */
+  @Test
+  @ExpectedFailure(bug = "K13", message = "batches after the gap")
+  void resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted() {
+    assertResendIsNotRead(1, true);
+  }
+
+  /** The reader is no replica, so the resend is stored for the queries. */
+  @Test
+  @ExpectedFailure(bug = "core-4", message = "batches after the gap")
+  void consumerDoesNotGetTheResendOfALostBatchThatItHasRead() {
+    assertResendIsNotRead(0, false);
+  }
+
+  private static void assertResendIsNotRead(long survivingSequence, boolean restartsStandbys) {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog log = cluster.startNode("client").log();
+    appendBatch(simulation, log, 1);
+    Checkpoint read = readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+    cluster.getLogCluster("blue").setFault(Fault.DEAD);
+    (restartsStandbys ? cluster.ingestNames() : List.of("ingest-0")).forEach(cluster::startNode);
+    simulation.advanceTime(10_000);
+    abandonAbove(cluster, survivingSequence);
+
+    List.of(1, 2).forEach(number -> appendBatch(simulation, log, number));
+
+    assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
+        .flatMap(ReadResult::batches)
+        .map(logged -> logged.batch().id().low())
+        .as("batches after the gap")
+        .containsExactly(2L);
+  }
+
+  private static void abandonAbove(SimulatedCluster cluster, long survivingSequence) {
+    sendAbandonment(
+        cluster,
+        new Abandonment(
+            cluster.getCurrentSegment(0).id(),
+            survivingSequence,
+            RESUME_SEQUENCE,
+            "green",
+            2,
+            null,
+            null));
+  }
+
+  private static void sendAbandonment(SimulatedCluster cluster, Abandonment command) {
+    CompletableFuture<Integer> epoch =
+        cluster
+            .rpc()
+            .createClient(new SimulatedProcess(cluster.simulation(), "controller"))
+            .call(SimulatedCluster.toEndpoint("ingest-1"), AbandonMethods.ABANDON, command, 5_000);
+    cluster.simulation().advanceUntil(5_000, epoch::isDone);
+    assertThat(epoch).isCompleted();
   }
 
   /** The standby is ahead of the replica, behind it, or has restarted and knows no batch. */
