@@ -8,7 +8,6 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.map.PartitionMap;
-import dev.baton.log.map.StaleMapException;
 import dev.baton.metadata.registry.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +23,8 @@ import java.util.function.Supplier;
  * <p>A partition takes no batch, and a deletion does not return, until each query node has loaded
  * the change or {@link #DURATION_MS} have passed. So a cache that was refreshed within that time is
  * sufficient. Without controllers, the writers decide, because a change takes effect only after a
- * known partition has been fenced. Without writers too, a majority of the query nodes decides.
- * Thread-safe and blocking.
+ * known partition has been fenced. Query nodes cannot, because a change does not wait for a
+ * majority of them. Thread-safe and blocking.
  */
 public final class MapLease {
   public static final long DURATION_MS = 2_000;
@@ -71,18 +70,19 @@ public final class MapLease {
       return confirmWithWriters(environment, startMs);
     }
     // This node may have missed the finalization, which an entry with a map proves.
-    Environment newest = confirmWithPeers(environment, PartitionMap.NO_VERSION);
+    Environment newest = confirmWithPeers(environment);
     return newest.map() == null ? newest : confirmWithWriters(newest, startMs);
   }
 
   private Environment confirmWithWriters(Environment environment, long startMs) {
     long deadlineMs = startMs + FENCE_TIMEOUT_MS;
-    long staleVersion = PartitionMap.NO_VERSION;
+
     while (expiryMs <= startMs) {
       Environment cached = getNewest(environment);
       long timeoutMs = deadlineMs - ThreadEventLoop.readMonotonicMs();
       if (timeoutMs <= 0) {
-        return confirmWithPeers(cached, staleVersion);
+        throw new UnavailableException(
+            "neither a controller nor the writers confirm that this node knows the environment's partitions and deletions; ask another node");
       }
       PartitionMap map = cached.resolveMap();
       CompletableFuture<List<Long>> fences =
@@ -106,23 +106,16 @@ public final class MapLease {
       if (fences.state() == Future.State.SUCCESS) {
         break;
       }
-      if (fences.state() == Future.State.FAILED
-          && fences.exceptionNow() instanceof StaleMapException) {
-        staleVersion = map.version();
-      }
     }
     return getNewest(environment);
   }
 
-  /** A writer has refused the maps up to {@code staleVersion}. */
-  private Environment confirmWithPeers(Environment environment, long staleVersion) {
-    boolean hasMajority = fetchFromPeers.apply(environment.id()).join();
-    Environment newest = getNewest(environment);
-    if (!hasMajority || newest.resolveMap().version() <= staleVersion) {
+  private Environment confirmWithPeers(Environment environment) {
+    if (!fetchFromPeers.apply(environment.id()).join()) {
       throw new UnavailableException(
-          "neither a controller, the writers nor a majority of the query nodes confirms that this node knows the environment's partitions and deletions; ask another node");
+          "neither a controller nor a majority of the query nodes confirms that this node knows the environment's partitions and deletions; ask another node");
     }
-    return newest;
+    return getNewest(environment);
   }
 
   private Environment getNewest(Environment environment) {
