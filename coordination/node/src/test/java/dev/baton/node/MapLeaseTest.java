@@ -52,11 +52,11 @@ class MapLeaseTest {
   }
 
   @Test
-  void peersSupplyAMissedWideningWithoutWriters() {
-    peersEntry = WIDE;
+  void majorityWithoutControllersAndWritersConfirmsNothing() {
     hasMajority = true;
 
-    assertThat(createLease(new UnreachableLog()).confirmEnvironment(NARROW)).isEqualTo(WIDE);
+    assertThatThrownBy(() -> createLease(new UnreachableLog()).confirmEnvironment(NARROW))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
