@@ -1,16 +1,13 @@
 package dev.baton.replica.lifecycle;
 
 import dev.baton.common.Feature;
-import dev.baton.common.FeatureGate;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.file.Manifest;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The size limit of a node that decides alone, before {@link Feature#CLUSTER_WIDE_RETENTION}. A
@@ -19,30 +16,22 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 final class LocalSizeLimit {
-  private final int partitionCount;
+
   private final Peers peers;
   private final Collection<Replica> replicas;
   private final AgreedLimits limits;
-  private final FeatureGate features;
+
   private volatile Map<Integer, Long> remoteSizes = Map.of();
 
   /** Works on {@code replicas}, which is a live view. */
-  LocalSizeLimit(
-      int partitionCount,
-      Peers peers,
-      Collection<Replica> replicas,
-      AgreedLimits limits,
-      FeatureGate features) {
-    this.partitionCount = partitionCount;
+  LocalSizeLimit(Peers peers, Collection<Replica> replicas, AgreedLimits limits) {
+
     this.peers = peers;
     this.replicas = replicas;
     this.limits = limits;
-    this.features = features;
   }
 
-  /**
-   * Measures the other partitions if this node is above the limit, by calls that every release has.
-   */
+  /** Measures the other partitions if this node is above the limit. */
   CompletableFuture<?> measureRemotePartitions() {
     long maxBytes = limits.computeLimits().maxBytes();
     Map<Integer, Long> localSizes =
@@ -50,19 +39,10 @@ final class LocalSizeLimit {
             .filter(Replica::isPlaced)
             .flatMap(replica -> replica.files().findManifest().stream())
             .collect(Collectors.toMap(Manifest::partition, Manifest::sizeBytes));
-    CompletableFuture<Map<Integer, Long>> sizes;
-    if (maxBytes == 0 || sumBytes(localSizes) <= maxBytes) {
-      sizes = CompletableFuture.completedFuture(Map.of());
-    } else if (features.isEnabled(Feature.REPLICA_HISTORY)) {
-      sizes = peers.measureKeptBytes();
-    } else {
-      List<Integer> partitions =
-          IntStream.range(0, partitionCount)
-              .boxed()
-              .filter(partition -> !localSizes.containsKey(partition))
-              .toList();
-      sizes = peers.measureFileBytes(partitions);
-    }
+    CompletableFuture<Map<Integer, Long>> sizes =
+        maxBytes == 0 || sumBytes(localSizes) <= maxBytes
+            ? CompletableFuture.completedFuture(Map.of())
+            : peers.measureKeptBytes();
     return sizes.thenAccept(measured -> remoteSizes = measured);
   }
 

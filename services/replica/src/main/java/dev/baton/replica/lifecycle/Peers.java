@@ -210,18 +210,6 @@ public final class Peers {
                         Math::min)));
   }
 
-  /** Completes with the size of the files of {@code partitions} on other nodes, by partition. */
-  CompletableFuture<Map<Integer, Long>> measureFileBytes(List<Integer> partitions) {
-    return Futures.collectAll(
-            partitions.stream()
-                .map(partition -> findCopies(listPlacedNodes(partition), partition))
-                .toList())
-        .thenApply(copies ->
-            copies.stream()
-                .flatMap(each -> findLatest(each).stream())
-                .collect(Collectors.toMap(Manifest::partition, Manifest::sizeBytes)));
-  }
-
   private <Q, R> CompletableFuture<List<R>> collectMeasurements(RpcMethod<Q, R> method, Q request) {
     return Futures.collectAll(
             listQueryNodes(0).stream()

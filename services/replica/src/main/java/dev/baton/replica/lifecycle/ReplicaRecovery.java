@@ -280,7 +280,9 @@ final class ReplicaRecovery {
         copies.stream().flatMap(copy -> select.apply(copy.manifest()).ranges().stream()).toList());
   }
 
-  /** At feature level 1, a replica cannot tell what retention has dropped from what was lost. */
+  /**
+   * At feature level 1, a replica cannot tell what release 0.1.0 has dropped from what was lost.
+   */
   private boolean hasLocalRetention() {
     return !files.recordsHistory() && context.settings().hasLimit();
   }

@@ -4,10 +4,7 @@ import dev.baton.common.EventLoop;
 import dev.baton.common.RepeatedStep;
 import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.ShardFiles;
-import dev.baton.replica.file.ShardWriter;
-import java.io.IOException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +22,7 @@ final class RetentionEnforcer {
   private final EventLoop loop;
   private final Collection<Replica> replicas;
   private final AgreedLimits limits;
-  private final LocalSizeLimit localLimit;
+
   private final RepeatedStep publication;
   private final RepeatedStep step;
   private final RepeatedStep sizeStep;
@@ -35,13 +32,12 @@ final class RetentionEnforcer {
       ReplicaContext context,
       Collection<Replica> replicas,
       AgreedLimits limits,
-      LocalSizeLimit localLimit,
       SizeEnforcer sizes) {
     this.context = context;
     this.loop = context.loop();
     this.replicas = replicas;
     this.limits = limits;
-    this.localLimit = localLimit;
+
     this.publication =
         new RepeatedStep(loop, "publish the retention limits", limits::publishLimits);
     this.step = new RepeatedStep(loop, "apply the retention limits", this::startRound);
@@ -61,6 +57,7 @@ final class RetentionEnforcer {
     replicas.stream()
         .filter(Replica::isPlaced)
         .map(Replica::files)
+        .filter(ShardFiles::recordsHistory)
         .forEach(shard ->
             shard
                 .findManifest()
@@ -74,34 +71,16 @@ final class RetentionEnforcer {
             context.decisions().recordRaisedStarts(planned, ids -> limits.listChecks(used, ids)));
   }
 
-  /**
-   * Returns the decisions to record. At feature level 1 it drops files at once instead. Runs on a
-   * disk thread.
-   */
+  /** Returns the decisions to record. Runs on a disk thread. */
   private Map<Integer, HistoryStarts> applyPolicy(
-      Map<ShardFiles, Long> timesMs, AgreedLimits.Snapshot used) throws IOException {
+      Map<ShardFiles, Long> timesMs, AgreedLimits.Snapshot used) {
     Map<Integer, RetentionPolicy.Shard> shards = new TreeMap<>();
     try {
       timesMs.forEach((shard, timeMs) ->
           shards.put(
               shard.partition(),
               new RetentionPolicy.Shard(shard.acquireFiles(), shard::getFilter, timeMs)));
-      if (timesMs.keySet().stream().allMatch(ShardFiles::recordsHistory)) {
-        return new RetentionPolicy(used.settings())
-            .planStarts(shards, used.environments().values());
-      }
-      Map<Integer, Long> sizes = new HashMap<>();
-      shards.forEach(
-          (partition, shard) -> sizes.put(partition, shard.files().manifest().sizeBytes()));
-      Map<Integer, Long> ends =
-          new RetentionPolicy(localLimit.computeLimits(sizes)).planFileDrops(shards);
-      for (ShardFiles shard : timesMs.keySet()) {
-        Long endSequence = ends.get(shard.partition());
-        if (endSequence != null && shard.findCompleteManifest().isPresent()) {
-          new ShardWriter(shard).dropFilesBelow(endSequence);
-        }
-      }
-      return Map.of();
+      return new RetentionPolicy(used.settings()).planStarts(shards, used.environments().values());
     } finally {
       shards.values().forEach(shard -> shard.files().close());
     }

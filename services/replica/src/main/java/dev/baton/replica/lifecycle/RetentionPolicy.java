@@ -6,24 +6,18 @@ import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.file.Arrival;
 import dev.baton.replica.file.EventFilter;
-import dev.baton.replica.file.FileInfo;
 import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.HistoryStarts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/**
- * Decides which events of a node's replicas have expired, and at feature level 1 which files exceed
- * its size. From level 2 on, {@link SizePolicy} decides on sizes.
- */
+/** Decides which events of a node's replicas have expired. {@link SizePolicy} decides on sizes. */
 record RetentionPolicy(ReplicaSettings settings) {
   /**
    * One placed replica during a decision.
@@ -73,35 +67,6 @@ record RetentionPolicy(ReplicaSettings settings) {
     return planned;
   }
 
-  /**
-   * Returns, by partition, the sequence below which whole files are dropped at feature level 1. The
-   * largest replicas lose theirs first.
-   */
-  Map<Integer, Long> planFileDrops(Map<Integer, Shard> shards) {
-    record Suffix(int partition, List<FileInfo> files, long sizeBytes) {}
-    Map<Integer, Long> ends = findExpiredEnds(shards);
-    Queue<Suffix> largestFirst =
-        new PriorityQueue<>(Comparator.comparingLong(Suffix::sizeBytes).reversed());
-    shards.forEach((partition, shard) ->
-        largestFirst.add(
-            new Suffix(
-                partition,
-                shard.files().manifest().files(),
-                shard.files().manifest().sizeBytes())));
-    for (long excessBytes = measureExcessBytes(shards); excessBytes > 0; ) {
-      Suffix largest = largestFirst.remove();
-      FileInfo oldest = largest.files().getFirst();
-      excessBytes -= oldest.sizeBytes();
-      ends.merge(largest.partition(), oldest.content().endSequence(), Math::max);
-      largestFirst.add(
-          new Suffix(
-              largest.partition(),
-              largest.files().subList(1, largest.files().size()),
-              largest.sizeBytes() - oldest.sizeBytes()));
-    }
-    return ends;
-  }
-
   private Map<Integer, Long> findExpiredEnds(Map<Integer, Shard> shards) {
     Map<Integer, Long> ends = new TreeMap<>();
     if (settings.maxAgeMs() > 0) {
@@ -144,12 +109,5 @@ record RetentionPolicy(ReplicaSettings settings) {
               : start;
     }
     return start;
-  }
-
-  private long measureExcessBytes(Map<Integer, Shard> shards) {
-    return settings.maxBytes() == 0
-        ? 0
-        : shards.values().stream().mapToLong(shard -> shard.files().manifest().sizeBytes()).sum()
-            - settings.maxBytes();
   }
 }

@@ -65,6 +65,9 @@ final class SizeEnforcer {
    * this node had at the previous call.
    */
   CompletableFuture<?> applyLimits() {
+    if (!features.isEnabled(Feature.REPLICA_HISTORY)) {
+      return CompletableFuture.completedFuture(null);
+    }
     return features.isEnabled(Feature.CLUSTER_WIDE_RETENTION)
         ? recordDecision(true)
         : localLimit.measureRemotePartitions().thenCompose(_ -> recordDecision(false));
@@ -77,7 +80,7 @@ final class SizeEnforcer {
         used.settings().maxBytes() > 0
             || environments.stream()
                 .anyMatch(each -> each.resolveLimits().maxStoredBytes() != null);
-    if (!hasLimit || !features.isEnabled(Feature.REPLICA_HISTORY)) {
+    if (!hasLimit) {
       return CompletableFuture.completedFuture(null);
     }
     RecordedDecisions decisions = context.decisions();
@@ -127,13 +130,17 @@ final class SizeEnforcer {
             .flatMap(replica -> replica.files().findManifest().stream())
             .mapToLong(Manifest::sizeBytes)
             .sum();
+    String remedy =
+        features.isEnabled(Feature.REPLICA_HISTORY)
+            ? "start, undrain or add a query node"
+            : "run \"baton upgrade finalize\"";
     return maxBytes == 0 || localBytes - maxBytes / 10 <= maxBytes
         ? List.of()
         : List.of(
             new NodeCondition(
                 NodeCondition.Kind.DEGRADED,
-                "its replicas have %d bytes, above replica_max_bytes %d; start, undrain or add a query node before its disk fills"
-                    .formatted(localBytes, maxBytes)));
+                "its replicas have %d bytes, above replica_max_bytes %d; %s before its disk fills"
+                    .formatted(localBytes, maxBytes, remedy)));
   }
 
   /**
