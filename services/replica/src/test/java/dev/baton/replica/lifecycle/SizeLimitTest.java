@@ -58,6 +58,9 @@ class SizeLimitTest extends ReplicaScenario {
 
     fillEvenly(receiver, 2);
     simulation.advanceTime(60_000);
+    if (featureLevel == 1) {
+      assertKeepsAllEventsUntilLevel2(receiver, 0, 1, 2);
+    }
     assertThat(getDiskBytes(receiver)).isBetween(1.0 * MAX_BYTES, 1.5 * MAX_BYTES);
   }
 
@@ -67,6 +70,9 @@ class SizeLimitTest extends ReplicaScenario {
     List<SimulatedQueryNode> nodes = startThreeNodes(LIMITED, featureLevel);
     fillEvenly(nodes.getFirst(), 2);
     simulation.advanceTime(60_000);
+    if (featureLevel == 1) {
+      assertKeepsAllEventsUntilLevel2(nodes.getFirst(), 0, 2);
+    }
 
     for (SimulatedQueryNode node : nodes) {
       assertThat(getDiskBytes(node)).isBetween(0.6 * MAX_BYTES, 1.0 * MAX_BYTES);
@@ -198,6 +204,13 @@ class SizeLimitTest extends ReplicaScenario {
       }
       simulation.advanceTime(16_000);
     }
+  }
+
+  private void assertKeepsAllEventsUntilLevel2(SimulatedQueryNode node, int... partitions) {
+    assertKeepsAllEvents(node, partitions);
+    assertThat(node.listConditions()).singleElement().asString().contains("baton upgrade finalize");
+    cluster.setFeatureLevel(2);
+    simulation.advanceTime(60_000);
   }
 
   private void assertKeepsAllEvents(SimulatedQueryNode node, int... partitions) {
