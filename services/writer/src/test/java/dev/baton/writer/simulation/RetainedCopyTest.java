@@ -2,6 +2,7 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LostRecordsException;
@@ -211,6 +212,22 @@ class RetainedCopyTest {
     assertThat(scenario.readToTail(flushed).getLast().checkpoint().sequence())
         .isGreaterThanOrEqualTo(read.sequence());
     assertThat(ackCount == 200).as("whether all batches were acked").isEqualTo(canFlush);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K28", message = "whether the partition acks again")
+  void partitionContinuesAfterItsWriterWasLostWithItsLogCluster() {
+    Scenario scenario = new Scenario(new Simulation(1), SimulatedCluster.SMALL_LIMITS);
+    scenario.appendBatch("ingest-1");
+    scenario.setFault("blue", Fault.DEAD);
+    scenario.getProcess("ingest-0").crash();
+    scenario.simulation.advanceTime(30_000);
+
+    History.Submission submission = scenario.sendBatch("ingest-1", 100);
+
+    assertThat(scenario.simulation.advanceUntil(5_000, submission::isAcked))
+        .as("whether the partition acks again")
+        .isTrue();
   }
 
   /** Appends two batches, the second in fragments, for a consumer that has committed nothing. */
