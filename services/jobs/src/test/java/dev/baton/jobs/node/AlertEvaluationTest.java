@@ -103,6 +103,8 @@ class AlertEvaluationTest {
     putTrigger("{\"op\": \"MAX\", \"column\": \"status\"}", ">", 400, 900);
     simulation.advanceTime(8_000);
     assertThat(readStatus().eventCount()).isZero();
+    assertThat(cluster.listNotifications("rule")).containsExactly(FIRING);
+    simulation.advanceTime(900_000);
     assertThat(cluster.listNotifications("rule")).containsExactly(FIRING, RESOLVED);
   }
 
