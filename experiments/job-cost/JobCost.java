@@ -90,7 +90,8 @@ public class JobCost {
                 end,
                 state.getHorizon(),
                 accumulator.drainDeltas(),
-                null));
+                null,
+                false));
       }
       byte[] record =
           JobCodec.encodePayloads(

@@ -61,6 +61,8 @@ public enum Feature {
   SHARED_QUOTAS(3),
   WIDE_CASE_FOLDING(3),
   RULE_GAPS(3),
+  /** Version 4 of the job state; see {@code JobState}. */
+  ALERT_HISTORY(4),
   /** Job nodes read the wall clocks of the controllers. */
   WALL_CLOCKS(4),
 

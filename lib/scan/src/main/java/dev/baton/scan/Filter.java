@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,21 @@ public record Filter(
     }
   }
 
+  /** Returns an equivalent filter, which equals that of another spelling of its numbers. */
+  public Filter normalizeNumbers() {
+    if (value == null || !(op.isComparison() || op.removeNegation() == FilterOperator.IN)) {
+      return this;
+    }
+    return new Filter(
+        column,
+        op,
+        value instanceof List<?> operands
+            ? operands.stream().map(this::normalizeOperand).toList()
+            : normalizeOperand(value),
+        ignoreCase,
+        type);
+  }
+
   public boolean isRegularExpression() {
     return op.removeNegation() == FilterOperator.MATCHES;
   }
@@ -88,6 +104,15 @@ public record Filter(
               + (operand instanceof String text ? BYTES_PER_CHARACTER * text.length() : 0);
     }
     return bytes + (isRegularExpression() ? RegexMatcher.MAX_HEAP_BYTES : 0);
+  }
+
+  /** IDs and integers above 64 bits are compared as text. */
+  private Object normalizeOperand(Object operand) {
+    return operand instanceof Number number
+            && !(number instanceof BigInteger)
+            && !IdNotations.isHexId(column, Numbers.formatValue(number))
+        ? Numbers.normalize(number)
+        : operand;
   }
 
   List<?> listOperands() {

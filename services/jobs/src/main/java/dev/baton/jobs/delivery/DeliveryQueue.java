@@ -40,7 +40,9 @@ final class DeliveryQueue {
     Map<String, Delivery> current = new LinkedHashMap<>();
     outbox
         .listDeliverable(environment)
-        .forEach((channel, notification) -> {
+        .values()
+        .forEach(notification -> {
+          String channel = notification.channel();
           Delivery delivery = deliveries.get(channel);
           if (delivery == null || !delivery.notification.equals(notification)) {
             delivery = new Delivery(channel, notification, false, nowMs);

@@ -74,7 +74,9 @@ public final class Dispatcher {
       queue.updateDeliveries(rules.outbox(), environment, nowMs);
       queue
           .streamFinished()
-          .forEach(delivery -> finishedIds.put(delivery.channel, delivery.notification.id()));
+          .forEach(delivery ->
+              finishedIds.put(
+                  rules.outbox().getChannel(delivery.notification), delivery.notification.id()));
       cursors.add(new QueueCursor(queue, queue.listDue(nowMs, rules::isCurrent).iterator()));
     });
     startAttempts(cursors);

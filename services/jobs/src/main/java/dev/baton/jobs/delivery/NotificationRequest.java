@@ -1,5 +1,7 @@
 package dev.baton.jobs.delivery;
 
+import static dev.baton.jobs.rule.Recipient.ALERTMANAGER_PATH;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.common.Json;
 import dev.baton.jobs.state.Incident;
@@ -14,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The URL and the JSON body with which a notification is posted. */
 record NotificationRequest(URI url, byte[] body) {
-  private static final String ALERTMANAGER_PATH = "/api/v2/alerts";
 
   /** How long Alertmanager keeps an alert firing if no job node repeats it. */
   private static final Duration ALERT_LIFETIME = Duration.ofHours(1);

@@ -38,7 +38,8 @@ final class Coordinator {
   private PartitionProgress snapshotProgress;
   private Map<Integer, PartitionProgress> publishedProgress = Map.of();
 
-  Coordinator(JobContext context, StateFollower follower, JobRegistrations registrations) {
+  Coordinator(
+      JobContext context, StateFollower follower, JobClock clock, JobRegistrations registrations) {
     this.context = context;
     this.follower = follower;
     this.registrations = registrations;
@@ -46,7 +47,7 @@ final class Coordinator {
     EventLoop loop = context.loop();
     dispatcher =
         new Dispatcher(loop, context.sender(), context.limits().requestCount(), context.meters());
-    ruleCopier = new RuleCopier(context, follower);
+    ruleCopier = new RuleCopier(context, follower, clock);
     dispatchStep =
         new RepeatedStep(loop, "log delivered notifications", this::dispatchNotifications);
     snapshotStep = new RepeatedStep(loop, "log a snapshot of the job state", this::appendSnapshot);

@@ -239,7 +239,7 @@ public final class JobNode implements Service {
       pool = new WorkerPool(context, follower, clock, registered);
       deferredPool = new DeferredPool(context, follower);
       evaluationPool = new EvaluationPool(context, follower);
-      coordinator = new Coordinator(context, follower, registrations);
+      coordinator = new Coordinator(context, follower, clock, registrations);
     }
 
     void readNext() {

@@ -44,6 +44,7 @@ final class RuleCopier {
 
   private final JobContext context;
   private final StateFollower follower;
+  private final JobClock clock;
   private final Set<String> changedKeys = new LinkedHashSet<>();
 
   /** The environment's name for each group that waits for memory. */
@@ -63,10 +64,12 @@ final class RuleCopier {
   private final RepeatedStep copyStep;
   private final RepeatedStep reconcileStep;
   private long nextFullReconcileMs = Long.MIN_VALUE;
+  private boolean hasLoggedTick;
 
-  RuleCopier(JobContext context, StateFollower follower) {
+  RuleCopier(JobContext context, StateFollower follower, JobClock clock) {
     this.context = context;
     this.follower = follower;
+    this.clock = clock;
     EventLoop loop = context.loop();
     copyStep = new RepeatedStep(loop, "log changed rules", this::copyRules);
     reconcileStep =
@@ -87,7 +90,9 @@ final class RuleCopier {
 
   void runDueSteps() {
     reconcileStep.runIfDue(RECONCILE_INTERVAL_MS);
-    copyStep.runIfDue(0);
+    if (clock.hasSample()) {
+      copyStep.runIfDue(0);
+    }
     purgeStep.runIfDue(0);
   }
 
@@ -145,6 +150,13 @@ final class RuleCopier {
     if (version > follower.state().version()) {
       return context.appendRecord(new JobRecord.Upgrade(version), follower);
     }
+    // After an outage, a change would otherwise take effect at the time when that began.
+    if (!hasLoggedTick) {
+      return context
+          .appendRecord(clock.createTick(follower, List.of()), follower)
+          .thenRunAsync(() -> hasLoggedTick = true, context.loop());
+    }
+
     // In version 2, a deletion must precede the groups that lack its rules.
     pendingDeletions.removeIf(deletion -> !follower.state().isAffectedBy(deletion));
     if (!pendingDeletions.isEmpty() && follower.state().isUpgraded()) {

@@ -14,6 +14,15 @@ public record AlertPolicy(
     int frequencySeconds,
     List<Recipient> recipients,
     Condition condition) {
+  /** Returns whether a group of {@code measurement} fires when its last event leaves the window. */
+  public boolean firesForSilentGroups(Measurement measurement) {
+    if (measurement.breakdowns().isEmpty()) {
+      return false;
+    }
+    PartialAggregate empty = new PartialAggregate(measurement);
+    return condition.findViolation(empty, GroupKeys.UNGROUPED, empty, false).isPresent();
+  }
+
   /** Decides one evaluation. */
   @FunctionalInterface
   public interface Condition {
@@ -22,9 +31,18 @@ public record AlertPolicy(
      *
      * @param window the events of the last {@code rangeSeconds}
      * @param period the events of an SLO's time period
-     * @param isPartial the window starts before the rule was active, or has a gap
      */
     Optional<Number> findViolation(
-        PartialAggregate window, String groupKey, PartialAggregate period, boolean isPartial);
+        PartialAggregate window, String groupKey, PartialAggregate period, boolean isFiring);
+
+    /** Returns whether the alert may change its state although {@code window} lacks events. */
+    default boolean isDecided(PartialAggregate window, String groupKey, boolean isFiring) {
+      return !isFiring;
+    }
+
+    /** Returns whether the alert may fire although {@code window} starts before its counts do. */
+    default boolean canFireEarly(PartialAggregate window, String groupKey) {
+      return true;
+    }
   }
 }

@@ -58,11 +58,33 @@ public record Measurement(
         .flatMap(List::stream);
   }
 
+  /** Returns an equivalent measurement; see {@link Filter#normalizeNumbers}. */
+  public Measurement normalizeNumbers() {
+    return new Measurement(
+        new Selection(
+            selection.dataset(), normalizeFilters(selection.filters()), selection.combination()),
+        goodFilters == null ? null : normalizeFilters(goodFilters),
+        calculations.stream()
+            .map(calculation ->
+                new Calculation(
+                    calculation.op(),
+                    calculation.column(),
+                    calculation.name(),
+                    normalizeFilters(calculation.listFilters()),
+                    calculation.filterCombination()))
+            .toList(),
+        breakdowns);
+  }
+
   /** Returns every field that it reads. */
   public List<String> listColumns() {
     List<String> columns = new ArrayList<>(breakdowns);
     streamFilters().map(Filter::column).forEach(columns::add);
     calculations.stream().map(Calculation::column).filter(Objects::nonNull).forEach(columns::add);
     return columns;
+  }
+
+  private static List<Filter> normalizeFilters(List<Filter> filters) {
+    return filters.stream().map(Filter::normalizeNumbers).toList();
   }
 }

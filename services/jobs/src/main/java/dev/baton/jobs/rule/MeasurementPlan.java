@@ -181,7 +181,10 @@ public final class MeasurementPlan {
   private static List<Filter> mergeExclusions(List<Filter> conjunction) {
     List<Filter> merged = new ArrayList<>(conjunction);
     conjunction.stream()
-        .filter(filter -> filter.op() == FilterOperator.NOT_EQUAL && !filter.isExtended())
+        .filter(filter ->
+            filter.op() == FilterOperator.NOT_EQUAL
+                && !filter.isExtended()
+                && filter.type() == null)
         .collect(Collectors.groupingBy(Filter::column, Collectors.toSet()))
         .forEach((column, exclusions) -> {
           if (exclusions.size() >= MIN_MERGED_EXCLUSION_COUNT) {

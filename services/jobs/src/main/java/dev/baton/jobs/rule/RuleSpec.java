@@ -17,7 +17,4 @@ public sealed interface RuleSpec permits TriggerSpec, SloSpec {
   Measurement toMeasurement(String dataset);
 
   List<AlertPolicy> listAlerts();
-
-  /** Returns whether a part of a window's events can show that an alert must fire. */
-  boolean canFireOnPartialWindow();
 }

@@ -75,11 +75,6 @@ public record SloSpec(
   }
 
   @Override
-  public boolean canFireOnPartialWindow() {
-    return true;
-  }
-
-  @Override
   public List<AlertPolicy> listAlerts() {
     return burnAlerts.stream().map(alert -> alert.toPolicy(this)).toList();
   }

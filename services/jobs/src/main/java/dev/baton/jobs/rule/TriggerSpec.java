@@ -9,11 +9,9 @@ import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
 import dev.baton.scan.Formula;
-import dev.baton.scan.Numbers;
 import dev.baton.scan.Specifications;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -151,7 +149,6 @@ public record TriggerSpec(
   @Override
   public List<AlertPolicy> listAlerts() {
     Formula formula = query.formulas() == null ? null : query.formulas().getFirst();
-    Formula.Evaluator evaluator = formula == null ? null : formula.compile(query.calculations());
     String condition =
         (formula == null ? query.calculations().getFirst().toString() : formula.name())
             + " "
@@ -168,15 +165,7 @@ public record TriggerSpec(
             query.timeRange(),
             frequency,
             disabled ? List.of() : recipients,
-            (window, key, _, isPartial) ->
-                disabled
-                    ? Optional.empty()
-                    : findViolation(computeValue(window, key, evaluator), isPartial)));
-  }
-
-  @Override
-  public boolean canFireOnPartialWindow() {
-    return query.formulas() == null && isAdditive(query.calculations().getFirst().op());
+            new TriggerCondition(this)));
   }
 
   /** Returns whether the result of {@code op} starts at 0 and grows with the events. */
@@ -185,27 +174,6 @@ public record TriggerSpec(
       case COUNT, SUM, COUNT_DISTINCT -> true;
       default -> false;
     };
-  }
-
-  private @Nullable Number computeValue(
-      PartialAggregate window, String key, Formula.@Nullable Evaluator evaluator) {
-    return evaluator == null
-        ? window.getValue(key, 0)
-        : evaluator.evaluate(
-            calculation -> window.getValue(key, query.calculations().indexOf(calculation)));
-  }
-
-  private Optional<Number> findViolation(@Nullable Number computed, boolean isPartial) {
-    // A partial window can prove that an additive value is too high, but not that it is too low.
-    return Optional.ofNullable(computed)
-        .filter(value -> {
-          int order = Numbers.compare(value, threshold.value());
-          boolean isProven =
-              !isPartial
-                  || !canFireOnPartialWindow()
-                  || (order >= 0 && threshold.op().acceptsOrder(1));
-          return isProven && threshold.op().acceptsOrder(order);
-        });
   }
 
   private static Calculation copyCalculation(Calculation calculation, @Nullable String name) {

@@ -29,16 +29,17 @@ final class AlertState {
       long evaluatedSecond,
       @Nullable Incident incident,
       @Nullable LateWindow lateWindow,
-      @Nullable List<Incident> groupIncidents) {
+      @Nullable List<Incident> groupIncidents,
+      @Nullable AlertHistory history) {
     static Snapshot createEmpty(long nowSecond) {
-      return new Snapshot(new byte[0], nowSecond, null, null, null);
+      return new Snapshot(new byte[0], nowSecond, null, null, null, null);
     }
   }
 
   /**
-   * After an edit that makes buckets shorter, the time of an earlier event is known only to its old
-   * bucket. The alert's window then has each such event at its earliest possible second, and this
-   * one at its latest. The alert changes only if both agree.
+   * After an edit that moves the boundaries of buckets, the time of an earlier event is known only
+   * to its old bucket. The alert's window then has each such event at its earliest possible second,
+   * and this one at its latest. The alert changes only if both agree.
    *
    * @param endSecond ranges that end after this have no such event
    */
@@ -52,6 +53,7 @@ final class AlertState {
   private final long lateEndSecond;
   private @Nullable Window lateWindow;
   private long evaluatedSecond;
+  private AlertHistory history;
 
   AlertState(AlertPolicy policy, Measurement measurement, Outbox outbox, Snapshot snapshot) {
     this.policy = policy;
@@ -71,6 +73,7 @@ final class AlertState {
             ? Math.min(MAX_DELAY_SECONDS, MAX_DELAYED_SKETCH_COUNT * window.bucketSeconds())
             : MAX_DELAY_SECONDS;
     evaluatedSecond = snapshot.evaluatedSecond();
+    history = Objects.requireNonNullElse(snapshot.history(), AlertHistory.EMPTY);
     Stream.concat(
             Stream.ofNullable(snapshot.incident()),
             Stream.ofNullable(snapshot.groupIncidents()).flatMap(List::stream))
@@ -81,22 +84,37 @@ final class AlertState {
     return toSnapshot(
         window.toBytes(),
         evaluatedSecond,
-        lateWindow == null ? null : new LateWindow(lateWindow.toBytes(), lateEndSecond));
+        lateWindow == null ? null : new LateWindow(lateWindow.toBytes(), lateEndSecond),
+        history);
   }
 
   /** Returns a snapshot with this alert's incidents and the given windows. */
-  Snapshot toSnapshot(byte[] encodedWindow, long second, @Nullable LateWindow late) {
+  Snapshot toSnapshot(
+      byte[] encodedWindow, long second, @Nullable LateWindow late, AlertHistory nextHistory) {
     Incident ungrouped = incidentsByGroupKey.get(GroupKeys.UNGROUPED);
     return new Snapshot(
         encodedWindow,
         second,
         ungrouped,
         late,
-        ungrouped == null && isFiring() ? List.copyOf(incidentsByGroupKey.values()) : null);
+        ungrouped == null && isFiring() ? List.copyOf(incidentsByGroupKey.values()) : null,
+        nextHistory.equals(AlertHistory.EMPTY) ? null : nextHistory);
   }
 
   AlertPolicy policy() {
     return policy;
+  }
+
+  AlertHistory history() {
+    return history;
+  }
+
+  void addKnownKeys(List<String> keys) {
+    history = history.withKeys(keys);
+  }
+
+  void recordRestart(long second) {
+    history = history.withRestart(second);
   }
 
   Window window() {
@@ -134,6 +152,7 @@ final class AlertState {
 
   void advanceTo(long second) {
     evaluatedSecond = Math.max(evaluatedSecond, second);
+    history = history.advanceTo(evaluatedSecond);
     if (evaluatedSecond >= lateEndSecond) {
       lateWindow = null;
     }
@@ -155,7 +174,12 @@ final class AlertState {
 
   void openIncident(Incident.Source source, Number value, long second) {
     Incident incident =
-        new Incident(source, policy.description(), value, second, policy.recipients());
+        new Incident(
+            source,
+            history.selectPolicy(second, policy).description(),
+            value,
+            second,
+            policy.recipients());
     if (incidentsByGroupKey.putIfAbsent(source.getGroupKey(), incident) == null) {
       outbox.addNotifications(Notification.createAll(incident, Notification.Status.FIRING, second));
     }
@@ -173,8 +197,35 @@ final class AlertState {
     List.copyOf(incidentsByGroupKey.keySet()).forEach(key -> resolveIncident(key, second));
   }
 
-  /** Continues the incidents, and notifies only the recipients that are removed or added. */
-  void replaceRecipients(List<Recipient> recipients, long second) {
+  /**
+   * Continues the incidents, and notifies only the recipients that {@code revision} removes or
+   * adds. One that gets another URL is sent the same notification there.
+   */
+  void replaceRecipients(List<Recipient> recipients, long second, long revision) {
+    incidentsByGroupKey.replaceAll((_, previous) -> {
+      Incident incident = previous.withRecipients(recipients, revision);
+      for (Notification resolution :
+          Notification.createAll(previous, Notification.Status.RESOLVED, second)) {
+        if (incident.findRecipient(resolution.recipient()).isEmpty()) {
+          outbox.addNotifications(List.of(resolution));
+        } else if (!recipients.contains(resolution.recipient())) {
+          outbox.removeNotification(
+              new Notification(
+                  previous,
+                  resolution.recipientIndex(),
+                  Notification.Status.FIRING,
+                  previous.startSecond()));
+        }
+      }
+      notifyExcept(
+          Notification.createAll(incident, Notification.Status.FIRING, previous.startSecond()),
+          previous.recipients());
+      return incident;
+    });
+  }
+
+  /** As versions 2 and 3 do, identifies recipients by their URLs, and reuses notifications' IDs. */
+  void replaceVersion2Recipients(List<Recipient> recipients, long second) {
     incidentsByGroupKey.replaceAll((_, previous) -> {
       Incident incident =
           new Incident(

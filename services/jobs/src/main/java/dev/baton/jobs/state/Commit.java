@@ -1,5 +1,6 @@
 package dev.baton.jobs.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.baton.metadata.registry.PartitionProgress;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param deltas see {@link Deltas}
  * @param deferredSequences by environment ID, the sequence from which {@code deltas} omit that
  *     environment's events; see {@link DeferredRange}
+ * @param hasGap the log lacked some of the events. Needs version 4.
  */
 public record Commit(
     int partition,
@@ -22,4 +24,5 @@ public record Commit(
     PartitionProgress end,
     Watermark horizon,
     byte[] deltas,
-    @Nullable Map<Integer, Long> deferredSequences) {}
+    @Nullable Map<Integer, Long> deferredSequences,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasGap) {}

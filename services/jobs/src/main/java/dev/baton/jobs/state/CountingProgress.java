@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 
 /**
  * Which events the {@link JobState} has counted: a prefix of each data partition, except its
@@ -19,19 +18,22 @@ import java.util.function.BiConsumer;
  * once, whichever nodes believe that they own the partition.
  */
 public final class CountingProgress {
+  /** Gets each commit that counts. */
+  interface Listener {
+    /**
+     * {@code deltas} follow {@code horizon}. {@code hasGap} is true if the log lacked some events.
+     */
+    void onCounted(int partition, byte[] deltas, Watermark horizon, boolean hasGap);
+  }
+
   private final Map<Integer, CountedPrefix> prefixes;
   private final Map<DeferredRange.Key, Deque<DeferredRange>> rangesByKey = new LinkedHashMap<>();
-  private final BiConsumer<byte[], Watermark> onCounted;
+  private final Listener listener;
 
-  /**
-   * {@code onCounted} gets the deltas of each commit that counts, and the horizon that they follow.
-   */
   CountingProgress(
-      Map<Integer, CountedPrefix> prefixes,
-      List<DeferredRange> ranges,
-      BiConsumer<byte[], Watermark> onCounted) {
+      Map<Integer, CountedPrefix> prefixes, List<DeferredRange> ranges, Listener listener) {
     this.prefixes = new HashMap<>(prefixes);
-    this.onCounted = onCounted;
+    this.listener = listener;
     ranges.forEach(this::addRange);
   }
 
@@ -96,7 +98,7 @@ public final class CountingProgress {
     if (commit.previousId() != prefix.lastCommitId()) {
       return;
     }
-    onCounted.accept(commit.deltas(), prefix.horizon());
+    listener.onCounted(commit.partition(), commit.deltas(), prefix.horizon(), commit.hasGap());
     Checkpoint end = commit.end().checkpoint();
     if (commit.deferredSequences() != null) {
       commit
@@ -123,7 +125,8 @@ public final class CountingProgress {
     if (ranges == null || ranges.getFirst().firstSequence() != commit.firstSequence()) {
       return;
     }
-    onCounted.accept(commit.deltas(), ranges.getFirst().horizon());
+    listener.onCounted(
+        commit.key().partition(), commit.deltas(), ranges.getFirst().horizon(), commit.hasGap());
     removeRanges(commit.key(), commit.endSequence());
   }
 

@@ -107,7 +107,7 @@ final class EnvironmentState {
 
   /** Creates, changes and deletes rules so that they match {@code group}. */
   void replaceGroup(
-      RuleGroup group, LongSupplier nextMeasurementNumber, boolean isUpgraded, long nowSecond) {
+      RuleGroup group, LongSupplier nextMeasurementNumber, int stateVersion, long nowSecond) {
     RuleGroup previous = groups.put(group.index(), group);
     Set<String> retainedIds = group.rules().stream().map(Rule::id).collect(Collectors.toSet());
     for (Rule rule : previous == null ? List.<Rule>of() : previous.rules()) {
@@ -124,11 +124,12 @@ final class EnvironmentState {
             RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), List.of()),
             nowSecond);
       } else if (current.rule().revision() != rule.revision()) {
-        RuleMigration migration = new RuleMigration(removeRule(rule.id()), rule, nowSecond);
+        RuleMigration migration =
+            new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);
         putRule(
             group,
             rule,
-            isUpgraded
+            stateVersion > 1
                 ? migration.migrateState(nextMeasurementNumber)
                 : migration.migrateVersion1State(nextMeasurementNumber),
             nowSecond);
@@ -151,7 +152,7 @@ final class EnvironmentState {
     for (Notification notification : outbox.listNotifications(name)) {
       if (isDeleted(notification, deletion)
           && (ownsName || rules.containsKey(notification.incident().source().ruleId()))) {
-        outbox.removeNotification(notification.channel(), notification.id());
+        outbox.removeNotification(notification);
       }
     }
   }
@@ -179,7 +180,7 @@ final class EnvironmentState {
           putRule(
               group,
               rule,
-              new RuleMigration(previous, rule, nowSecond)
+              new RuleMigration(previous, rule, 1, nowSecond)
                   .migrateVersion1State(previous::measurementNumber),
               nowSecond);
         }
@@ -192,11 +193,11 @@ final class EnvironmentState {
   }
 
   /** Returns an evaluator for each rule that is due up to {@code coveredSecond}. */
-  List<RuleEvaluator> createEvaluators(long coveredSecond, long nowSecond) {
+  List<RuleEvaluator> createEvaluators(int stateVersion, long coveredSecond, long nowSecond) {
     List<RuleEvaluator> evaluators = new ArrayList<>();
     for (RuleState rule : rules.values()) {
       if (rule.getDueSecond() <= coveredSecond) {
-        evaluators.add(new RuleEvaluator(rule, coveredSecond, nowSecond));
+        evaluators.add(new RuleEvaluator(rule, stateVersion, coveredSecond, nowSecond));
       }
     }
     return evaluators;

@@ -8,6 +8,8 @@ import dev.baton.common.Json;
 import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Recipient;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +17,49 @@ import org.jspecify.annotations.Nullable;
  *
  * @param condition the violated condition in words
  * @param value the value that violated it
+ * @param additionRevisions for each recipient, the revision of the rule that added it meanwhile, or
+ *     0. Needs version 4.
  */
 public record Incident(
-    Source source, String condition, Number value, long startSecond, List<Recipient> recipients) {
+    Source source,
+    String condition,
+    Number value,
+    long startSecond,
+    List<Recipient> recipients,
+    @Nullable List<Long> additionRevisions) {
+  public Incident(
+      Source source, String condition, Number value, long startSecond, List<Recipient> recipients) {
+    this(source, condition, value, startSecond, recipients, null);
+  }
+
+  /** Returns the index of {@code recipient}, or else of another of its URLs. */
+  OptionalInt findRecipient(Recipient recipient) {
+    return recipients.contains(recipient)
+        ? OptionalInt.of(recipients.indexOf(recipient))
+        : IntStream.range(0, recipients.size())
+            .filter(index -> recipients.get(index).isEquivalentTo(recipient))
+            .findFirst();
+  }
+
+  long getAdditionRevision(int recipientIndex) {
+    return additionRevisions == null ? 0 : additionRevisions.get(recipientIndex);
+  }
+
+  Incident withRecipients(List<Recipient> next, long revision) {
+    return next.equals(recipients)
+        ? this
+        : new Incident(
+            source,
+            condition,
+            value,
+            startSecond,
+            next,
+            next.stream()
+                .map(this::findRecipient)
+                .map(index -> index.isPresent() ? getAdditionRevision(index.getAsInt()) : revision)
+                .toList());
+  }
+
   /** Identifies and describes one alert of a rule, or one group of it. */
   public record Source(
       String environment,

@@ -1,5 +1,6 @@
 package dev.baton.jobs.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.baton.jobs.rule.RuleDeletion;
@@ -66,7 +67,12 @@ public sealed interface JobRecord {
    * The results for the deferred events of {@code key} below {@code endSequence}. It counts only if
    * the oldest range of that key starts at {@code firstSequence}.
    */
-  record DeferredCommit(DeferredRange.Key key, long firstSequence, long endSequence, byte[] deltas)
+  record DeferredCommit(
+      DeferredRange.Key key,
+      long firstSequence,
+      long endSequence,
+      byte[] deltas,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasGap)
       implements JobRecord {}
 
   /**

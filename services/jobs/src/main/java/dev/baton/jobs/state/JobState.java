@@ -3,6 +3,7 @@ package dev.baton.jobs.state;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.jobs.rule.RuleDeletion;
+import dev.baton.jobs.rule.RuleGroup;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +24,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In version 1, evaluation is part of the fold, so every node evaluates every rule. From version
  * 2, one node evaluates each environment and logs the outcome. Version 3 adds gaps, and resolves
- * the alerts of deleted datasets and environments.
+ * the alerts of deleted datasets and environments. Version 4 adds {@link AlertHistory}, {@link
+ * WriterClocks} and the gaps of the log, and changes how an edit migrates a rule.
  */
 public final class JobState {
   /** The latest version of the state and its records. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private static final long EVALUATION_INTERVAL_MS = 500;
 
-  /** An immutable copy of the state. Version 1 has none of the nullable fields. */
+  /**
+   * An immutable copy of the state. Version 1 has none of the nullable fields.
+   *
+   * @param lossTimeMs when the state restarted empty, because no copy of it survived
+   */
   public record Snapshot(
       Watermark horizon,
       Map<Integer, CountedPrefix> prefixes,
@@ -39,13 +45,23 @@ public final class JobState {
       List<Notification> outbox,
       @Nullable Integer version,
       @Nullable List<DeferredRange> deferredRanges,
-      @Nullable List<JobRecord.Partitions> widenedEnvironments) {
+      @Nullable List<JobRecord.Partitions> widenedEnvironments,
+      WriterClocks.@Nullable Snapshot writerClocks,
+      @Nullable Long lossTimeMs) {
     public static final Snapshot EMPTY =
-        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null, null);
+        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null, null, null, null);
+
+    /** Returns an empty state, in which earlier rules get a gap. Needs version 4. */
+    public static Snapshot createAfterLoss(long lossTimeMs) {
+      return new Snapshot(
+          Watermark.START, Map.of(), List.of(), List.of(), 4, null, null, null, lossTimeMs);
+    }
   }
 
   private final RuleSet rules;
   private final CountingProgress progress;
+  private final WriterClocks writerClocks;
+  private final @Nullable Long lossTimeMs;
   private final Map<Integer, JobRecord.Partitions> widenedEnvironments = new TreeMap<>();
   private final EvaluationQueue queue = new EvaluationQueue();
 
@@ -59,6 +75,10 @@ public final class JobState {
     timeMs = snapshot.horizon().timeMs();
     version = Objects.requireNonNullElse(snapshot.version(), 1);
     rules = new RuleSet(snapshot, changedIds::add);
+    writerClocks =
+        new WriterClocks(
+            Objects.requireNonNullElse(snapshot.writerClocks(), WriterClocks.Snapshot.EMPTY));
+    lossTimeMs = snapshot.lossTimeMs();
     if (snapshot.widenedEnvironments() != null) {
       snapshot.widenedEnvironments().forEach(this::addPartitions);
     }
@@ -66,13 +86,16 @@ public final class JobState {
         new CountingProgress(
             snapshot.prefixes(),
             Objects.requireNonNullElse(snapshot.deferredRanges(), List.of()),
-            (deltas, horizon) -> rules.addDeltas(deltas, horizon, getNowSecond()));
+            this::addResults);
   }
 
   /** Returns the latest version that {@code features} permits. */
   public static int selectVersion(FeatureGate features) {
-    if (features.isEnabled(Feature.RULE_GAPS)) {
+    if (features.isEnabled(Feature.ALERT_HISTORY)) {
       return VERSION;
+    }
+    if (features.isEnabled(Feature.RULE_GAPS)) {
+      return 3;
     }
     return features.isEnabled(Feature.DISTRIBUTED_RULES) ? 2 : 1;
   }
@@ -87,15 +110,16 @@ public final class JobState {
         rules.outbox().listAll(),
         isUpgraded() ? version : null,
         isUpgraded() ? progress.listAllRanges() : null,
-        widenedEnvironments.isEmpty() ? null : List.copyOf(widenedEnvironments.values()));
+        widenedEnvironments.isEmpty() ? null : List.copyOf(widenedEnvironments.values()),
+        version >= 4 ? writerClocks.toSnapshot() : null,
+        lossTimeMs);
   }
 
   /** Applies the next record, which the log's writer stamped with {@code appendTimeMs}. */
   public void applyRecord(JobRecord record, long appendTimeMs) {
     switch (record) {
       case JobRecord.Tick tick -> applyTick(tick, appendTimeMs);
-      case JobRecord.RuleChanges changes ->
-          rules.applyChanges(changes.groups(), isUpgraded(), getNowSecond());
+      case JobRecord.RuleChanges changes -> applyRuleChanges(changes.groups());
       case JobRecord.Deliveries deliveries ->
           deliveries.notificationIdsByChannel().forEach(rules.outbox()::removeNotification);
       case JobRecord.Upgrade upgrade -> applyUpgrade(upgrade);
@@ -180,7 +204,7 @@ public final class JobState {
       if (!isBusy.test(id)) {
         List<RuleEvaluator> evaluators =
             getEnvironment(id)
-                .createEvaluators(getCoveredHorizon(id).timeMs() / 1000, getNowSecond());
+                .createEvaluators(version, getCoveredHorizon(id).timeMs() / 1000, getNowSecond());
         if (evaluators.isEmpty()) {
           scheduleEnvironment(id);
         } else {
@@ -207,12 +231,47 @@ public final class JobState {
         Math.max(
             timeMs,
             Math.max(tick.extrapolatedTimeMs(), Math.min(tick.wallClockMs(), appendTimeMs)));
+    if (version >= 4 && writerClocks.recordTick(timeMs - previousTimeMs, appendTimeMs)) {
+      rules.restartWindows(getNowSecond() + WriterClocks.TOLERANCE_SECONDS);
+    }
     tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {
       rules.activateRules(this::getCoveredHorizon, getNowSecond());
       if (!isUpgraded()) {
         evaluateAllRules();
       }
+    }
+  }
+
+  private void applyRuleChanges(List<RuleGroup> groups) {
+    rules.applyChanges(groups, version, getNowSecond());
+    if (lossTimeMs != null) {
+      for (RuleGroup group : groups) {
+        rules.recordLostState(group, lossTimeMs, getNowSecond());
+      }
+    }
+  }
+
+  private void addResults(int partition, byte[] deltas, Watermark horizon, boolean hasGap) {
+    // Whatever the writer's clock says, an event belongs neither to
+    // an evaluated window nor to the future.
+    long minSecond = horizon.timeMs() / 1000;
+    long nowSecond = getNowSecond();
+    rules.addDeltas(
+        deltas,
+        second ->
+            version >= 4
+                ? writerClocks.convertSecond(partition, second, minSecond, nowSecond)
+                : Math.clamp(second, minSecond, nowSecond),
+        nowSecond);
+    if (hasGap) {
+      rules
+          .environments()
+          .forEach((id, environment) -> {
+            if (getPartitions(id, environment.partitions()).contains(partition)) {
+              rules.recordGap(id, nowSecond);
+            }
+          });
     }
   }
 
@@ -231,6 +290,9 @@ public final class JobState {
   private void applyUpgrade(JobRecord.Upgrade upgrade) {
     if (!isUpgraded()) {
       rules.upgradeRules(getNowSecond());
+    }
+    if (version < 4 && upgrade.version() >= 4) {
+      rules.outbox().enableTypedChannels();
     }
     version = Math.max(version, upgrade.version());
   }

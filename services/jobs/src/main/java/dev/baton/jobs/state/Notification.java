@@ -26,15 +26,22 @@ public record Notification(Incident incident, int recipientIndex, Status status,
 
   /** Returns an ID that is the same on every node and in every attempt. */
   public String id() {
+    long revision = incident.getAdditionRevision(recipientIndex);
     return incident.source().formatId()
         + "-"
         + incident.startSecond()
+        + (revision == 0 ? "" : "-" + revision)
         + "-"
         + status.name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the key of the notifications that must be delivered in order with this one. */
   public String channel() {
+    return formatUntypedChannel() + " " + recipient().type();
+  }
+
+  /** Returns the channel below version 4. */
+  String formatUntypedChannel() {
     return incident.source().formatId() + "-" + recipient().target();
   }
 

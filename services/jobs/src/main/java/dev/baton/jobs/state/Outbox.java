@@ -35,12 +35,29 @@ public final class Outbox {
   private long changeCount;
   private long byteCount;
 
+  private boolean hasTypedChannels;
+
+  /** From version 4, recipients of two types that share a target have a channel each. */
+  void enableTypedChannels() {
+    List<Notification> notifications = listAll();
+    hasTypedChannels = true;
+    channels.clear();
+    backlogsByEnvironment.clear();
+    byteCount = 0;
+    addNotifications(notifications);
+  }
+
+  /** Returns the key of {@code notification} in {@link JobRecord.Deliveries}. */
+  public String getChannel(Notification notification) {
+    return hasTypedChannels ? notification.channel() : notification.formatUntypedChannel();
+  }
+
   void addNotifications(List<Notification> notifications) {
     for (Notification notification : notifications) {
       Backlog backlog =
           backlogsByEnvironment.computeIfAbsent(
               notification.incident().source().environment(), _ -> new Backlog());
-      Entry entry = new Entry(++changeCount, notification.channel(), notification, backlog);
+      Entry entry = new Entry(++changeCount, getChannel(notification), notification, backlog);
       backlog.version = changeCount;
       backlog.entriesByNumber.put(entry.number(), entry);
       addBytes(backlog, estimateBytes(notification));
@@ -75,6 +92,10 @@ public final class Outbox {
   long getByteCount(String environment) {
     Backlog backlog = backlogsByEnvironment.get(environment);
     return backlog == null ? 0 : backlog.byteCount;
+  }
+
+  void removeNotification(Notification notification) {
+    removeNotification(getChannel(notification), notification.id());
   }
 
   void removeNotification(String channel, String id) {

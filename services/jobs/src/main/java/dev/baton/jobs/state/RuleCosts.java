@@ -40,7 +40,8 @@ public final class RuleCosts {
   }
 
   /**
-   * Returns the memory that cannot be evicted: the definition, its filters, and an SLO's period.
+   * Returns the memory that cannot be evicted: the definition, its filters, an SLO's period, and
+   * known groups.
    */
   public static long estimateReservedBytes(Rule rule) {
     Measurement measurement = toMeasurement(rule);
@@ -60,7 +61,11 @@ public final class RuleCosts {
     long definitionBytes = 400L * (1 + rule.spec().listAlerts().size()) + Json.toBytes(rule).length;
     // After a snapshot, each incident has its own copy of the rule's name and recipients.
     long copyCount = measurement.breakdowns().isEmpty() ? 1 : RuleEvaluator.MAX_FIRING_GROUP_COUNT;
-    return copyCount * definitionBytes + filterBytes + periodBytes;
+    long keyBytes =
+        rule.spec().listAlerts().stream().anyMatch(alert -> alert.firesForSilentGroups(measurement))
+            ? AlertHistory.MAX_KNOWN_KEY_BYTES
+            : 0;
+    return copyCount * definitionBytes + filterBytes + periodBytes + keyBytes;
   }
 
   private static long estimateWindowBytes(

@@ -1,10 +1,10 @@
 package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
-import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.PartialAggregate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,10 +30,13 @@ public final class RuleEvaluator {
   private final long gapSecond;
   private final long coveredSecond;
   private final long nowSecond;
+  private final int stateVersion;
+  private final List<String> newKeys = new ArrayList<>();
   private long evaluatedSecond;
   private @Nullable String problem;
 
-  RuleEvaluator(RuleState rule, long coveredSecond, long nowSecond) {
+  RuleEvaluator(RuleState rule, int stateVersion, long coveredSecond, long nowSecond) {
+    this.stateVersion = stateVersion;
     this.rule = rule;
     this.coveredSecond = coveredSecond;
     this.nowSecond = nowSecond;
@@ -51,9 +54,8 @@ public final class RuleEvaluator {
     if (second > coveredSecond || transitions.size() >= MAX_TRANSITION_COUNT) {
       return false;
     }
-    PartialAggregate period = rule.sumPeriod(nowSecond);
     for (AlertEvaluator alert : alerts) {
-      alert.evaluateSecond(second, period);
+      alert.evaluateSecond(second);
     }
     evaluatedSecond = second;
     return true;
@@ -67,27 +69,52 @@ public final class RuleEvaluator {
         transitions.stream()
             .sorted(Comparator.comparingInt(Evaluation.Transition::alertIndex))
             .toList(),
-        problem);
+        problem,
+        listNewKeys());
+  }
+
+  /** Omits those that the state has no space for, which every evaluation would repeat. */
+  private @Nullable List<String> listNewKeys() {
+    if (newKeys.isEmpty()) {
+      return null;
+    }
+    AlertHistory history = alerts.getFirst().history;
+    List<String> keys = history.withKeys(newKeys).knownKeys();
+    return keys.subList(history.knownKeys().size(), keys.size());
   }
 
   private final class AlertEvaluator {
     final int index;
-    final AlertPolicy policy;
+    final AlertPolicy currentPolicy;
+    final AlertHistory history;
     final Window window;
     final @Nullable Window lateWindow;
     final long skippedSecond;
     final Set<String> firingKeys;
+    final Set<String> knownKeys;
+
+    /** Those firing groups whose incidents began before the window did. */
+    final Set<String> inheritedKeys = new HashSet<>();
 
     AlertEvaluator(int index, AlertState alert) {
       this.index = index;
-      policy = alert.policy();
+      currentPolicy = alert.policy();
+      history = alert.history();
+      knownKeys = new LinkedHashSet<>(history.knownKeys());
       window = alert.window();
       lateWindow = alert.lateWindow();
       skippedSecond = alert.evaluatedSecond();
       firingKeys = new TreeSet<>(alert.incidentsByGroupKey().keySet());
+      alert
+          .incidentsByGroupKey()
+          .forEach((key, incident) -> {
+            if (incident.startSecond() <= history.restartSecond()) {
+              inheritedKeys.add(key);
+            }
+          });
     }
 
-    void evaluateSecond(long second, PartialAggregate period) {
+    void evaluateSecond(long second) {
       if (second <= skippedSecond) {
         return;
       }
@@ -97,45 +124,75 @@ public final class RuleEvaluator {
       if (!window.retainsRange(second)) {
         return;
       }
-      problem = sum.getProblem();
-      // Firing groups are first, so that their resolutions make space for others.
-      Set<String> keys = new LinkedHashSet<>(firingKeys);
-      keys.addAll(sum.listKeys());
-      if (firesWithoutEvents(period)) {
-        keys.addAll(window.sumExpiredBuckets(evaluatedSecond, second).listKeys());
+      if (index == 0) {
+        problem = sum.getProblem();
       }
-      boolean hasGap = window.getRangeStart(second) <= gapSecond;
-      for (String key : keys) {
+      AlertPolicy policy = history.selectPolicy(second, currentPolicy);
+      PartialAggregate period =
+          stateVersion == 1
+              ? rule.sumPeriod(nowSecond)
+              : rule.sumPeriodBefore(second, window, nowSecond);
+      for (String key : collectCandidateKeys(second, policy, sum)) {
         boolean isFiring = firingKeys.contains(key);
-        if (hasGap && (isFiring || !rule.rule().spec().canFireOnPartialWindow())) {
-          continue;
-        }
-        // An alert that fired before its rule was changed needs no new proof to keep firing.
-        boolean isPartial = !isFiring && (hasGap || second - policy.rangeSeconds() <= activeSecond);
-        Optional<Number> violation = policy.condition().findViolation(sum, key, period, isPartial);
+        // Release 0.1.0 folds the same records, and has no value for a sum of nothing.
+        Optional<Number> violation =
+            stateVersion == 1 && sum.getValue(key, 0) == null
+                ? Optional.empty()
+                : policy.condition().findViolation(sum, key, period, isFiring);
         if (violation.isPresent() != isFiring
-            && sum.isComplete(key)
-            && lateSum.isComplete(key)
-            && policy.condition().findViolation(lateSum, key, period, isPartial).isPresent()
-                != isFiring) {
+            && permitsTransition(second, policy, sum, key)
+            && (lateWindow == null
+                || (policy.condition().findViolation(lateSum, key, period, isFiring).isPresent()
+                        != isFiring
+                    && permitsTransition(second, policy, lateSum, key)))) {
           addTransition(new Evaluation.Transition(index, key, second, violation.orElse(null)));
         }
       }
     }
 
-    /** Returns whether a group fires when its last event leaves the window. */
-    boolean firesWithoutEvents(PartialAggregate period) {
-      return !rule.measurement().breakdowns().isEmpty()
-          && policy
-              .condition()
-              .findViolation(
-                  new PartialAggregate(rule.measurement()), GroupKeys.UNGROUPED, period, false)
-              .isPresent();
+    /** Firing groups are first, so that their resolutions make space for others. */
+    Set<String> collectCandidateKeys(long second, AlertPolicy policy, PartialAggregate sum) {
+      Set<String> keys = new LinkedHashSet<>(firingKeys);
+      keys.addAll(sum.listKeys());
+      if (policy.firesForSilentGroups(rule.measurement())) {
+        keys.addAll(window.sumExpiredBuckets(evaluatedSecond, second).listKeys());
+        for (String key : keys) {
+          if (stateVersion >= 4 && knownKeys.add(key)) {
+            newKeys.add(key);
+          }
+        }
+        keys.addAll(knownKeys);
+      }
+      return keys;
+    }
+
+    /** Returns false if the events that {@code sum} lacks could prevent the group's transition. */
+    boolean permitsTransition(long second, AlertPolicy policy, PartialAggregate sum, String key) {
+      if (!sum.isComplete(key)) {
+        return false;
+      }
+      boolean isFiring = firingKeys.contains(key);
+      if (window.getRangeStart(second) <= gapSecond) {
+        return policy.condition().isDecided(sum, key, isFiring);
+      }
+      if (second - policy.rangeSeconds() > activeSecond) {
+        return true;
+      }
+      if (!isFiring) {
+        return policy.condition().canFireEarly(sum, key);
+      }
+      if (inheritedKeys.contains(key) && !policy.condition().isDecided(sum, key, true)) {
+        problem =
+            "its window lacks events from before an edit or a jump of the clocks, so it resolves only once the window is whole; disable or remove the alert to resolve it now";
+        return false;
+      }
+      return true;
     }
 
     void addTransition(Evaluation.Transition transition) {
       if (transition.value() == null) {
         firingKeys.remove(transition.groupKey());
+        inheritedKeys.remove(transition.groupKey());
       } else if (firingKeys.size() < MAX_FIRING_GROUP_COUNT) {
         firingKeys.add(transition.groupKey());
       } else {

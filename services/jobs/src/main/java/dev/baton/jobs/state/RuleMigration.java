@@ -2,6 +2,7 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.BurnAlert;
+import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.SloSpec;
 import java.util.ArrayList;
@@ -41,14 +42,20 @@ final class RuleMigration {
   private final Rule next;
   private final List<AlertPolicy> policies;
   private final boolean keepsCounts;
+  private final boolean keepsHistory;
   private final long nowSecond;
 
-  RuleMigration(RuleState current, Rule next, long nowSecond) {
+  RuleMigration(RuleState current, Rule next, int stateVersion, long nowSecond) {
     this.current = current;
     this.next = next;
     this.nowSecond = nowSecond;
     policies = next.spec().listAlerts();
-    keepsCounts = current.measurement().equals(next.spec().toMeasurement(next.dataset()));
+    keepsHistory = stateVersion >= 4;
+    Measurement measurement = next.spec().toMeasurement(next.dataset());
+    keepsCounts =
+        keepsHistory
+            ? current.measurement().normalizeNumbers().equals(measurement.normalizeNumbers())
+            : current.measurement().equals(measurement);
   }
 
   RuleState.Snapshot migrateState(LongSupplier nextMeasurementNumber) {
@@ -99,7 +106,8 @@ final class RuleMigration {
             alert.toSnapshot(
                 keepsCounts ? alert.window().toBytes() : new byte[0],
                 alert.evaluatedSecond(),
-                null));
+                null,
+                AlertHistory.EMPTY));
       }
     }
     return keepsCounts
@@ -150,7 +158,12 @@ final class RuleMigration {
       int bucketSeconds =
           Window.computeBucketSeconds(
               current.measurement(), policy.rangeSeconds(), policy.frequencySeconds());
-      if (history.lateWindow() != null || history.window().bucketSeconds() > bucketSeconds) {
+      int previousBucketSeconds = history.window().bucketSeconds();
+      boolean splitsBuckets =
+          keepsHistory
+              ? bucketSeconds % previousBucketSeconds != 0
+              : previousBucketSeconds > bucketSeconds;
+      if (history.lateWindow() != null || splitsBuckets) {
         lateWindow =
             new AlertState.LateWindow(
                 Objects.requireNonNullElse(history.lateWindow(), history.window())
@@ -159,9 +172,13 @@ final class RuleMigration {
       }
     }
     if (predecessor == null) {
-      return new AlertState.Snapshot(window, nowSecond, null, lateWindow, null);
+      return new AlertState.Snapshot(window, nowSecond, null, lateWindow, null, null);
     }
-    predecessor.replaceRecipients(policy.recipients(), nowSecond);
+    if (keepsHistory) {
+      predecessor.replaceRecipients(policy.recipients(), nowSecond, next.revision());
+    } else {
+      predecessor.replaceVersion2Recipients(policy.recipients(), nowSecond);
+    }
     // An edit ends a suspension, unless the incomplete window would resolve an incident.
     long maxSecond =
         keepsCounts && predecessor.isFiring()
@@ -174,7 +191,43 @@ final class RuleMigration {
         Math.max(
             current.getDueSecondAfter(predecessor.evaluatedSecond()) - 1,
             lateWindow == null ? 0 : nowSecond);
-    return predecessor.toSnapshot(window, Math.min(evaluatedSecond, maxSecond), lateWindow);
+    evaluatedSecond = Math.min(evaluatedSecond, maxSecond);
+    if (!keepsHistory) {
+      return predecessor.toSnapshot(window, evaluatedSecond, lateWindow, AlertHistory.EMPTY);
+    }
+    AlertHistory history = migrateHistory(predecessor, policy);
+    // A revision follows the wall clock. Evaluations that were due before it use the previous
+    // definition, or are skipped if the new window cannot answer that one.
+    long editSecond = Math.min(next.revision() / 1000, nowSecond);
+    if (editSecond > evaluatedSecond) {
+      if (keepsCounts
+          && !next.spec().disabled()
+          && policy.rangeSeconds() == predecessor.policy().rangeSeconds()) {
+        history =
+            history.withPredecessor(
+                new AlertHistory.Predecessor(
+                    current.rule(), current.alerts().indexOf(predecessor), editSecond));
+      } else {
+        evaluatedSecond = editSecond;
+      }
+    }
+    return predecessor.toSnapshot(
+        window,
+        evaluatedSecond,
+        lateWindow,
+        history.advanceTo(keepsCounts ? evaluatedSecond : Long.MAX_VALUE));
+  }
+
+  private AlertHistory migrateHistory(AlertState predecessor, AlertPolicy policy) {
+    AlertHistory history = predecessor.history();
+    if (!keepsCounts
+        || (current.period() == null
+            && policy.rangeSeconds() > predecessor.policy().rangeSeconds())) {
+      history = history.withRestart(nowSecond);
+    }
+    return keepsCounts && policy.firesForSilentGroups(current.measurement())
+        ? history
+        : history.withoutKeys();
   }
 
   /** Returns the rule's shortest window that covers {@code rangeSeconds}, or else its longest. */

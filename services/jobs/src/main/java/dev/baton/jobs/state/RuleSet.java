@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
+import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +57,9 @@ public final class RuleSet {
   RuleSet(JobState.Snapshot snapshot, IntConsumer onRulesChanged) {
     this.onRulesChanged = onRulesChanged;
     version = snapshot.horizon().ruleSetVersion();
+    if (snapshot.version() != null && snapshot.version() >= 4) {
+      outbox.enableTypedChannels();
+    }
     outbox.addNotifications(snapshot.outbox());
     for (EnvironmentState.Snapshot environment : snapshot.environments()) {
       getOrCreateEnvironment(environment.groups().getFirst())
@@ -127,11 +132,13 @@ public final class RuleSet {
         Optional.ofNullable(environmentsByName.get(source.environment()))
             .map(environment -> environment.findRule(source.ruleId()))
             .flatMap(rule -> rule.findIncident(source))
-            .filter(incident -> incident.recipients().contains(notification.recipient()));
+            .filter(incident -> incident.findRecipient(notification.recipient()).isPresent());
     return notification.status() == Notification.Status.RESOLVED
         ? open.isEmpty()
             && notification.second() > recentDeletionSeconds.getOrDefault(source.environment(), 0L)
-        : open.filter(incident -> incident.startSecond() == notification.incident().startSecond())
+        : open.filter(incident ->
+                incident.startSecond() == notification.incident().startSecond()
+                    && incident.recipients().contains(notification.recipient()))
             .isPresent();
   }
 
@@ -144,26 +151,23 @@ public final class RuleSet {
     return environments;
   }
 
-  /** Adds the results for events that follow a prefix which covers {@code horizon}. */
-  void addDeltas(byte[] deltas, Watermark horizon, long nowSecond) {
-    // Whatever the writer's clock says, an event belongs neither to
-    // an evaluated window nor to the future.
-    long minSecond = horizon.timeMs() / 1000;
+  /** {@code convertSecond} maps an append time to job time. */
+  void addDeltas(byte[] deltas, LongUnaryOperator convertSecond, long nowSecond) {
     Deltas.decodeDeltas(
         deltas,
         index.rulesByNumber(),
         (rule, delta) -> {
-          long second = Math.clamp(delta.second(), minSecond, nowSecond);
+          long second = convertSecond.applyAsLong(delta.second());
           index.updateRule(
               rule, nowSecond, _ -> rule.addSubtotal(second, delta.subtotal(), nowSecond));
         });
   }
 
-  void applyChanges(List<RuleGroup> groups, boolean isUpgraded, long nowSecond) {
+  void applyChanges(List<RuleGroup> groups, int stateVersion, long nowSecond) {
     Set<Integer> changedEnvironmentIds = new HashSet<>();
     for (RuleGroup group : groups) {
       if (!hasRevision(group)) {
-        getOrCreateEnvironment(group).replaceGroup(group, () -> ++version, isUpgraded, nowSecond);
+        getOrCreateEnvironment(group).replaceGroup(group, () -> ++version, stateVersion, nowSecond);
         changedEnvironmentIds.add(group.environmentId());
       }
     }
@@ -195,6 +199,21 @@ public final class RuleSet {
           .rules()
           .forEach(rule -> index.updateRule(rule, nowSecond, _ -> rule.recordGap(nowSecond)));
     }
+  }
+
+  /** Gives a gap to those rules of {@code group} that were saved before the state was lost. */
+  void recordLostState(RuleGroup group, long lossTimeMs, long nowSecond) {
+    EnvironmentState environment = requireNonNull(environments.get(group.environmentId()));
+    for (Rule saved : group.rules()) {
+      RuleState rule = environment.findRule(saved.id());
+      if (rule != null && rule.gapSecond() == null && rule.rule().revision() <= lossTimeMs) {
+        index.updateRule(rule, nowSecond, _ -> rule.recordGap(lossTimeMs / 1000));
+      }
+    }
+  }
+
+  void restartWindows(long second) {
+    index.rulesByNumber().values().forEach(rule -> rule.restartWindows(second));
   }
 
   void applyEvaluation(Evaluation evaluation, long nowSecond) {

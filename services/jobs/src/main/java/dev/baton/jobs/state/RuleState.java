@@ -169,7 +169,7 @@ final class RuleState {
         .findFirst();
   }
 
-  void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
+  synchronized void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
     eventCount += subtotal.eventCount();
     if (period != null) {
       period.addSubtotal(second, subtotal, nowSecond);
@@ -194,6 +194,14 @@ final class RuleState {
 
   void suspendEvaluation(long nowSecond) {
     alerts.forEach(alert -> alert.suspendEvaluation(nowSecond));
+  }
+
+  /** Makes the windows that start by {@code second} partial. */
+  void restartWindows(long second) {
+    if (isActive()) {
+      activeSecond = Math.max(activeSecond, second);
+    }
+    alerts.forEach(alert -> alert.recordRestart(second));
   }
 
   void activateIfCovered(Watermark covered, long nowSecond) {
@@ -240,6 +248,9 @@ final class RuleState {
             transition.second());
       }
     }
+    if (evaluation.newKeys() != null) {
+      alerts.getFirst().addKnownKeys(evaluation.newKeys());
+    }
     alerts.forEach(alert -> alert.advanceTo(evaluation.evaluatedSecond()));
   }
 
@@ -273,13 +284,35 @@ final class RuleState {
     return period == null ? new PartialAggregate(measurement) : period.sumRange(nowSecond + 1);
   }
 
+  /**
+   * Returns the period without the events from {@code second} on, whose times an alert's {@code
+   * window} has more exactly. Callable from any thread.
+   */
+  PartialAggregate sumPeriodBefore(long second, Window window, long nowSecond) {
+    PartialAggregate sum = new PartialAggregate(measurement);
+    if (period != null) {
+      synchronized (this) {
+        Subtotal all = period.sumCountersFrom(period.getRangeStart(nowSecond + 1));
+        Subtotal later = window.sumCountersFrom(second);
+        sum.addSubtotal(
+            new Subtotal(
+                all.eventCount() - later.eventCount(),
+                all.goodCount() - later.goodCount(),
+                all.eventWeight() - later.eventWeight(),
+                all.goodWeight() - later.goodWeight(),
+                all.aggregate()));
+      }
+    }
+    return sum;
+  }
+
   private @Nullable String findProblem(long nowSecond) {
     long startSecond =
         period != null
             ? period.getRangeStart(nowSecond + 1)
             : alerts.getFirst().window().getRangeStart(getEvaluatedSecond());
     return hasGapSince(startSecond)
-        ? "some events before last_gap_at were not counted, because the environment's rules cost too much for its traffic; delete or simplify the costly ones"
+        ? "some events before last_gap_at were not counted, because the log or the jobs lost them"
         : problem;
   }
 

@@ -99,7 +99,12 @@ final class Window {
     return sumBuckets(getRangeStart(previousEndSecond), getRangeStart(endSecond));
   }
 
-  /** Returns whether no bucket of that range has been discarded. */
+  /** Returns the counters of all buckets that start from {@code second}. */
+  synchronized Subtotal sumCountersFrom(long second) {
+    return buckets.sumCounters(second, Long.MAX_VALUE);
+  }
+
+  /** Returns whether no bucket of the range before {@code endSecond} has been discarded. */
   synchronized boolean retainsRange(long endSecond) {
     return getRangeStart(endSecond) >= firstRetainedSecond;
   }

@@ -5,7 +5,7 @@
  * <h2>Stored format</h2>
  *
  * <p>Each batch of the system partition takes one sequence number. Its payload is a {@code
- * StoredFormat} envelope (magic {@code BJOB}, version 3, CRC-32C) around the zstd-compressed CBOR
+ * StoredFormat} envelope (magic {@code BJOB}, version 4, CRC-32C) around the zstd-compressed CBOR
  * of one {@link dev.baton.jobs.state.JobRecord}. A payload above 8 MiB is split into fragments,
  * each a record itself. A snapshot's state is the zstd-compressed CBOR of {@link
  * dev.baton.jobs.state.JobState.Snapshot}. The numerous parts are byte strings of protobuf varints:
@@ -20,6 +20,7 @@
  * {@code dev.baton.scan.Aggregate}, or, with breakdowns or several calculations, of a {@code
  * dev.baton.jobs.rule.GroupedAggregation}. Version 1, which is written below feature level 2, has
  * only the first five kinds of record, and no nullable field other than an alert's incident.
- * Version 2, which is written at feature level 2, has no gaps.
+ * Version 2, which is written at feature level 2, has no gaps. {@link
+ * dev.baton.jobs.state.JobState} lists what each version adds.
  */
 package dev.baton.jobs.state;

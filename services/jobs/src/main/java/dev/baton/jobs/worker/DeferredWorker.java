@@ -123,6 +123,6 @@ public final class DeferredWorker {
   private void completeAt(long sequence) {
     result.complete(
         new JobRecord.DeferredCommit(
-            oldest.key(), oldest.firstSequence(), sequence, accumulator.drainDeltas()));
+            oldest.key(), oldest.firstSequence(), sequence, accumulator.drainDeltas(), false));
   }
 }

@@ -160,7 +160,8 @@ public final class PartitionWorker implements Service {
             new PartitionProgress(checkpoint, List.copyOf(boundaries)),
             horizon,
             counter.accumulator().drainDeltas(),
-            counter.drainDeferredSequences());
+            counter.drainDeferredSequences(),
+            false);
     boundaries.clear();
     base = new CountedPrefix(commit.id(), commit.end(), horizon);
     outstanding = new Outstanding(commit, freshAsOfMs);

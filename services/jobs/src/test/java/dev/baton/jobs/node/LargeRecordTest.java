@@ -62,6 +62,8 @@ class LargeRecordTest {
             List.of(createLargeNotification(), createLargeNotification()),
             null,
             null,
+            null,
+            null,
             null);
     JobRecord record = new JobRecord.Snapshot(1, JobCodec.encodeSnapshot(snapshot));
     nextSequence = 1;

@@ -152,6 +152,17 @@ class RuleEditTest {
     assertThat(readStatus().eventCount()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"<, 5", "!=, 5", "contains, 0"})
+  void anotherSpellingOfANumberKeepsTheCounts(String operator, long expectedCount) {
+    String slo = formatSlo().replace("<", operator);
+    putSlo(slo.replace("500", "500.0"));
+    sendEventEachSecond(5);
+    putSlo(slo);
+
+    assertThat(readStatus().eventCount()).isEqualTo(expectedCount);
+  }
+
   /** Advances to 300 s after the start of a bucket of 720 s. */
   private void advanceIntoBucket() {
     simulation.advanceTime(1_020_000 - cluster.logServer.wallClockMs() % 720_000);

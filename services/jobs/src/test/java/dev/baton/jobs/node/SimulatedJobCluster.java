@@ -224,6 +224,11 @@ final class SimulatedJobCluster {
     storeRules(environmentId);
   }
 
+  /** Gives the next change a revision that follows the wall clock, as a query node does. */
+  void alignRevisionWithClock() {
+    revision = Math.max(revision, readWallClockMs());
+  }
+
   void deleteRule(String id) {
     getSiblingRules(id).remove(id);
     storeRules(environmentIdsByRuleId.get(id));

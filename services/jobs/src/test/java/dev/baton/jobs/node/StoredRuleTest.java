@@ -33,7 +33,7 @@ class StoredRuleTest {
         """
         {"name": "%1$s", "description": "%2$s", "frequency": 1, "threshold": {"op": "!=", "value": %3$s},
          "recipients": [{"type": "webhook", "target": "http://recipient.test/%1$s"}, {"type": "webhook", "target": "http://recipient.test/%2$s"}],
-         "query": {"breakdowns": ["%1$s", "%2$s"], "filters": [{"column": "%1$s", "op": "not-in", "value": ["%2$s", %3$s]}],
+         "query": {"time_range": 10, "breakdowns": ["%1$s", "%2$s"], "filters": [{"column": "%1$s", "op": "not-in", "value": ["%2$s", %3$s]}],
           "calculations": [{"op": "COUNT", "name": "%1$s"}, {"op": "SUM", "column": "status", "name": "%2$s"}],
           "formulas": [{"name": "%1$s", "expression": "$\\"%1$s\\" + $\\"%2$s\\""}]}}
         """
@@ -52,7 +52,7 @@ class StoredRuleTest {
 
     cluster.waitUntilActive("trigger");
     assertThat(cluster.readStatus("job-1", "slo").orElseThrow().eventCount()).isOne();
-    assertThat(cluster.listNotifications("trigger")).containsExactly(Notification.Status.FIRING);
+    assertThat(cluster.listNotifications("trigger")).startsWith(Notification.Status.FIRING);
   }
 
   private static String drawText(Simulation simulation) {

@@ -43,7 +43,7 @@ class FormatVersionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void writesVersionOfFeatureLevel(int level) {
     byte[] payload =
         JobCodec.encodePayloads(new JobRecord.Tick(1, 1, List.of()), () -> level, new Random(1))

@@ -70,7 +70,7 @@ class RuleIndexTest {
     int id = random.nextInt(5);
     long number = rules.version() - random.nextInt(8);
     switch (random.nextInt(20)) {
-      case 0, 1 -> rules.applyChanges(List.of(createGroup(id, second)), true, second);
+      case 0, 1 -> rules.applyChanges(List.of(createGroup(id, second)), JobState.VERSION, second);
       case 2 -> rules.applyEviction(new JobRecord.Eviction(List.of(number), Map.of()), second);
       case 3 -> rules.recordGap(id, second);
       case 4 -> rules.applyDeletions(List.of(new RuleDeletion(id, null, 0)), true, second);
@@ -83,13 +83,14 @@ class RuleIndexTest {
                           rule.rule().revision(),
                           second,
                           List.of(),
+                          null,
                           null),
                       second));
       default ->
           rules.addDeltas(
               Deltas.encodeDeltas(
                   List.of(new Deltas.Delta(number, second, new Subtotal(1, 1, 1, 1, new byte[0])))),
-              Watermark.START,
+              appendSecond -> appendSecond,
               second);
     }
   }

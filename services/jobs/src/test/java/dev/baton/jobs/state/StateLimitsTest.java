@@ -123,7 +123,7 @@ class StateLimitsTest {
     assertThat(restored.listAll().stream().map(Notification::second))
         .containsExactlyElementsOf(seconds);
 
-    outbox.listAll().forEach(sent -> outbox.removeNotification(sent.channel(), sent.id()));
+    outbox.listAll().forEach(outbox::removeNotification);
     outbox.addNotifications(createNotifications("prod", 3_000));
     assertThat(outbox.listDeliverable("prod").values())
         .hasSize(1)

@@ -1,0 +1,16 @@
+# jobs-8, leads-9: Alerts missed silence
+
+**Found by** a model testing rules, and one following its leads.
+
+**Silent groups.** `COUNT < 3` by host never fired for a host that stopped while 100 others fired, just before the window was shortened, or during
+an outage of the job nodes. A silent group was a candidate only in the one evaluation in which its last bucket expired. Now each evaluation
+logs the keys that it sees first, and `AlertHistory.knownKeys` keeps them. Keeping only those that were due to fire was rejected: in two of
+the three cases no evaluation sees the bucket expire.
+
+**Sums.** An ungrouped `SUM < 50` resolved when traffic stopped, because a sum of nothing is null. `TriggerCondition` now takes it as 0, also in a
+formula. The same false resolution followed when only events without the column kept arriving, with or without groups.
+
+**Cost.** A grouped trigger that fires without events reserves 256 KiB for about 4,000 keys, in version 4 of the job state. An ungrouped
+`SUM < N` on a column that no event has now fires.
+
+**Test.** `SilenceTest`.

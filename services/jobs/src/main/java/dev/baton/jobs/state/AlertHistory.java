@@ -1,0 +1,76 @@
+package dev.baton.jobs.state;
+
+import dev.baton.jobs.rule.AlertPolicy;
+import dev.baton.jobs.rule.Rule;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an alert's evaluations need beyond its window. Needs version 4, unless it is {@link #EMPTY}.
+ *
+ * @param restartSecond an incident that began by then may rest on events that the window lacks
+ * @param knownKeys the groups that must fire if they have no event
+ * @param predecessors the definitions for the evaluations that were due before an edit, oldest
+ *     first
+ */
+record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor> predecessors) {
+  static final AlertHistory EMPTY = new AlertHistory(0, List.of(), List.of());
+  static final int MAX_KNOWN_KEY_BYTES = 256 << 10;
+  private static final int KEY_OVERHEAD_BYTES = 48;
+  private static final int MAX_PREDECESSOR_COUNT = 4;
+
+  /** An alert of an earlier revision, which applies up to {@code endSecond}. */
+  record Predecessor(Rule rule, int alertIndex, long endSecond) {}
+
+  /** Returns the policy that applied at {@code second}. */
+  AlertPolicy selectPolicy(long second, AlertPolicy current) {
+    for (Predecessor predecessor : predecessors) {
+      if (second <= predecessor.endSecond()) {
+        return predecessor.rule().spec().listAlerts().get(predecessor.alertIndex());
+      }
+    }
+    return current;
+  }
+
+  AlertHistory withRestart(long second) {
+    return new AlertHistory(second, knownKeys, predecessors);
+  }
+
+  AlertHistory withoutKeys() {
+    return new AlertHistory(restartSecond, List.of(), predecessors);
+  }
+
+  /** Adds the first of {@code keys} that fit {@link #MAX_KNOWN_KEY_BYTES}. */
+  AlertHistory withKeys(List<String> keys) {
+    List<String> merged = Stream.concat(knownKeys.stream(), keys.stream()).distinct().toList();
+    int count = 0;
+    for (long byteCount = 0; count < merged.size(); count++) {
+      byteCount += KEY_OVERHEAD_BYTES + merged.get(count).length();
+      if (byteCount > MAX_KNOWN_KEY_BYTES) {
+        break;
+      }
+    }
+    return new AlertHistory(restartSecond, List.copyOf(merged.subList(0, count)), predecessors);
+  }
+
+  AlertHistory withPredecessor(Predecessor predecessor) {
+    return new AlertHistory(
+        restartSecond,
+        knownKeys,
+        Stream.concat(predecessors.stream(), Stream.of(predecessor))
+            .limit(MAX_PREDECESSOR_COUNT)
+            .toList());
+  }
+
+  /** Drops what no evaluation after {@code evaluatedSecond} needs. */
+  AlertHistory advanceTo(long evaluatedSecond) {
+    return predecessors.isEmpty()
+        ? this
+        : new AlertHistory(
+            restartSecond,
+            knownKeys,
+            predecessors.stream()
+                .filter(predecessor -> predecessor.endSecond() > evaluatedSecond)
+                .toList());
+  }
+}

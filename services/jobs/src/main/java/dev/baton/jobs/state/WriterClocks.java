@@ -1,0 +1,64 @@
+package dev.baton.jobs.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Relates the append times of the log's writers to job time. Part of the {@link JobState} from
+ * version 4.
+ */
+final class WriterClocks {
+  /** Right clocks differ by less, including the time from an append to its ack. */
+  static final int TOLERANCE_SECONDS = 4;
+
+  /**
+   * @param offsetSeconds by data partition, what is added to its append times; absent for 0
+   * @param tickAppendTimeMs the append time of the latest tick, or 0
+   */
+  record Snapshot(Map<Integer, Long> offsetSeconds, long tickAppendTimeMs) {
+    static final Snapshot EMPTY = new Snapshot(Map.of(), 0);
+  }
+
+  private final Map<Integer, Long> offsetSeconds;
+  private long tickAppendTimeMs;
+
+  WriterClocks(Snapshot snapshot) {
+    offsetSeconds = new TreeMap<>(snapshot.offsetSeconds());
+    tickAppendTimeMs = snapshot.tickAppendTimeMs();
+  }
+
+  Snapshot toSnapshot() {
+    return new Snapshot(new TreeMap<>(offsetSeconds), tickAppendTimeMs);
+  }
+
+  /**
+   * Returns the job time of an event that arrived from {@code minSecond} to {@code maxSecond}.
+   * Timely commits have narrow bounds, which determine the offset that a later backlog needs.
+   */
+  long convertSecond(int partition, long appendSecond, long minSecond, long maxSecond) {
+    long estimate = appendSecond + offsetSeconds.getOrDefault(partition, 0L);
+    long second = Math.clamp(estimate, minSecond, maxSecond);
+    if (second == estimate) {
+      return second;
+    }
+    long unshifted = Math.clamp(appendSecond, minSecond, maxSecond);
+    if (Math.abs(unshifted - appendSecond) <= TOLERANCE_SECONDS
+        && (Math.abs(second - estimate) > TOLERANCE_SECONDS
+            || Math.abs(second - appendSecond) <= TOLERANCE_SECONDS)) {
+      offsetSeconds.remove(partition);
+      return unshifted;
+    }
+    offsetSeconds.put(partition, second - appendSecond);
+    return second;
+  }
+
+  /**
+   * Returns whether a tick advanced job time by more than has elapsed, which leaves seconds without
+   * events.
+   */
+  boolean recordTick(long advanceMs, long appendTimeMs) {
+    long elapsedMs = Math.max(0, appendTimeMs - tickAppendTimeMs);
+    tickAppendTimeMs = appendTimeMs;
+    return advanceMs - elapsedMs > TOLERANCE_SECONDS * 1000L;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.TARGET;
+import static dev.baton.jobs.node.TestRules.formatCountTrigger;
+import static dev.baton.jobs.node.TestRules.formatRecipients;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static dev.baton.jobs.state.Notification.Status.RESOLVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.jobs.rule.SloSpec;
+import dev.baton.jobs.rule.TriggerSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each case has the same notifications with and without an outage of the job nodes. */
+class DelayedEvaluationTest extends SingleRuleFixture {
+  @ParameterizedTest
+  @CsvSource({"false, -120000", "true, -120000", "true, 120000"})
+  void wrongWriterClockCausesNoAlert(boolean hasOutage, long clockErrorMs) {
+    cluster.logServer.shiftWallClock(clockErrorMs);
+    putSteadyTrafficTriggers();
+    runDuringOutage(hasOutage, () -> sendTraffic(30));
+
+    assertThat(cluster.received).isEmpty();
+  }
+
+  @Test
+  void lastingJumpOfAllClocksCausesNoAlertAndEndsWithRightTimes() {
+    putSteadyTrafficTriggers();
+    cluster.shiftAllWallClocks(600_000);
+    sendTraffic(3_700);
+    assertThat(cluster.received).isEmpty();
+
+    long stopSecond = cluster.readWallClockMs() / 1000;
+    simulation.advanceTime(20_000);
+    assertThat(listNotifications()).containsExactly(FIRING);
+    assertThat(cluster.received.getFirst().second()).isBetween(stopSecond, stopSecond + 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterBadEventsCauseNoEarlierBurnAlert(boolean hasOutage) {
+    putSlo(1);
+    runDuringOutage(
+        hasOutage,
+        () -> {
+          for (int badCount : List.of(18, 10, 10)) {
+            cluster.sendEvents(0, badCount, 500);
+            simulation.advanceTime(18_000);
+          }
+        });
+
+    assertThat(listNotifications()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterGoodEventsSuppressNoBurnAlert(boolean hasOutage) {
+    putSlo(0);
+    runDuringOutage(
+        hasOutage,
+        () -> {
+          cluster.sendEvents(0, 150, 500);
+          simulation.advanceTime(36_000);
+          cluster.sendEvents(0, 10_000, 200);
+        });
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enabledTriggerDoesNotFireForTheTimeWhenItWasDisabled(boolean hasOutage) {
+    String trigger = formatCountTrigger(">", 500, 10);
+    editAfterBurst(hasOutage, trigger.replace("false", "true"), trigger);
+
+    assertThat(listNotifications()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void higherThresholdSuppressesNoEarlierAlert(boolean hasOutage) {
+    editAfterBurst(hasOutage, formatCountTrigger(">", 500, 10), formatCountTrigger(">", 5_000, 10));
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+    assertThat(cluster.received.getFirst().incident().condition()).contains("> 500 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherWindowDoesNotJudgeTheTimeBeforeItsEdit(boolean hasOutage) {
+    editAfterBurst(hasOutage, formatCountTrigger(">", 5_000, 10), formatCountTrigger(">", 500, 20));
+
+    assertThat(listNotifications()).isEmpty();
+  }
+
+  private void putSteadyTrafficTriggers() {
+    putTrigger(formatCountTrigger("<", 30, 10));
+    cluster.putRule("high", TriggerSpec.class, formatCountTrigger(">", 170, 10));
+    sendTraffic(30);
+  }
+
+  private void editAfterBurst(boolean hasOutage, String previous, String next) {
+    putTrigger(previous);
+    simulation.advanceTime(30_000);
+    runDuringOutage(
+        hasOutage,
+        () -> {
+          cluster.sendEvents(0, 1_000, 200);
+          simulation.advanceTime(75_000);
+          putTrigger(next);
+        });
+  }
+
+  private void putSlo(int exhaustionMinutes) {
+    cluster.putRule(
+        "rule",
+        SloSpec.class,
+        """
+        {"name": "slo", "good_filters": [{"column": "status", "op": "<", "value": 500}], "target_per_million": 990000,
+         "frequency": 1, "burn_alerts": [{"alert_type": "exhaustion_time", "exhaustion_minutes": %d, "recipients": %s}]}\
+        """
+            .formatted(exhaustionMinutes, formatRecipients(TARGET)));
+    cluster.waitUntilActive("rule");
+    cluster.sendEvents(0, 10_000, 200);
+    simulation.advanceTime(20_000);
+  }
+
+  private void runDuringOutage(boolean hasOutage, Runnable action) {
+    if (hasOutage) {
+      stopNodes();
+    }
+    action.run();
+    if (hasOutage) {
+      startNodes();
+    }
+    sendTraffic(20);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.formatCountTrigger;
+import static dev.baton.jobs.node.TestRules.formatTrigger;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static dev.baton.jobs.state.Notification.Status.RESOLVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A window that lacks events, or their exact times, causes no false notification. */
+class PartialWindowTest extends SingleRuleFixture {
+  private static final String FILTER =
+      "\"filters\": [{\"column\": \"status\", \"op\": \"exists\"}]";
+
+  @Test
+  void longerWindowKeepsTheAlert() {
+    putTrigger(formatCountTrigger(">", 40, 8));
+    sendTraffic(20);
+    putTrigger(formatCountTrigger(">", 200, 40));
+    sendTraffic(60);
+    assertThat(listNotifications()).containsExactly(FIRING);
+
+    simulation.advanceTime(30_000);
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"op\": \"COUNT\"}", "{\"op\": \"P99\", \"column\": \"status\"}"})
+  void editedFilterKeepsTheAlertAcrossARestart(String calculation) {
+    String query = "\"time_range\": 100, \"calculations\": [" + calculation + "]";
+    putTrigger(formatTrigger(query, ">", 100));
+    sendTraffic(30);
+    putTrigger(formatTrigger(query + ", " + FILTER, ">", 100));
+    simulation.advanceTime(45_000);
+    startNodes();
+    simulation.advanceTime(10_000);
+    assertThat(listNotifications()).containsExactly(FIRING);
+    assertThat(readStatus().detail().problem()).contains("edit");
+
+    sendTraffic(60);
+    assertThat(listNotifications()).containsExactly(FIRING);
+    assertThat(readStatus().detail().problem()).isNull();
+  }
+
+  @Test
+  void higherThresholdResolvesANewTriggerAtOnce() {
+    putTrigger(formatCountTrigger(">", 1, 3_600));
+    sendTraffic(10);
+    putTrigger(formatCountTrigger(">", 1_000, 3_600));
+    sendTraffic(10);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "$total / 100, <, 5, 0",
+    "500 - $total, >, 0, 0",
+    "1000 / $total, >, 2, 0",
+    "$total / 100, >, 1, 1"
+  })
+  void newFormulaFiresOnlyIfMoreEventsCannotChangeThat(
+      String expression, String operator, int threshold, int expectedCount) {
+    putTrigger(
+        formatTrigger(
+            """
+            "time_range": 100, "calculations": [{"op": "COUNT", "name": "total"}], "formulas": [{"name": "rate", "expression": "%s"}]\
+            """
+                .formatted(expression),
+            operator,
+            threshold));
+    sendTraffic(30);
+
+    assertThat(listNotifications()).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {62, 72, 82})
+  void anotherFrequencyMisplacesNoEvents(int editSecond) {
+    String trigger = formatCountTrigger("<", 280, 30);
+    putTrigger(trigger.replace("\"frequency\": 1", "\"frequency\": 10"));
+    sendTraffic(editSecond);
+    putTrigger(trigger.replace("\"frequency\": 1", "\"frequency\": 15"));
+    sendTraffic(60);
+
+    assertThat(listNotifications()).isEmpty();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.formatTrigger;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.jobs.TestEvents.Request;
+import dev.baton.jobs.state.Incident;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Triggers on a low value, when events stop. */
+class SilenceTest extends SingleRuleFixture {
+  @Test
+  void groupsAboveTheFiringLimitFireWhenOthersResolve() {
+    putGroupedTrigger(10);
+    sendTraffic(20, createGroups(120));
+    simulation.advanceTime(45_000);
+    startNodes();
+    sendTraffic(20, createGroups(100));
+
+    assertThat(listFiringKeys()).hasSize(20).contains("[219]");
+  }
+
+  @Test
+  void groupFiresAfterItsWindowIsShortened() {
+    putGroupedTrigger(20);
+    sendTraffic(30, createGroups(2));
+    sendTraffic(14, createGroups(1));
+    putGroupedTrigger(8);
+    sendTraffic(20, createGroups(1));
+
+    assertThat(listFiringKeys()).containsExactly("[101]");
+  }
+
+  @Test
+  void groupThatStopsDuringAnOutageFiresUntilTheTriggerIsDisabled() {
+    putGroupedTrigger(10);
+    sendTraffic(20, createGroups(2));
+    stopNodes();
+    sendTraffic(100, createGroups(1));
+    startNodes();
+    sendTraffic(20, createGroups(1));
+    assertThat(listFiringKeys()).containsExactly("[101]");
+
+    putTrigger(formatGroupedTrigger(10).replace("false", "true"));
+    sendTraffic(5, createGroups(1));
+    putGroupedTrigger(10);
+    sendTraffic(20, createGroups(1));
+    assertThat(listFiringKeys()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[{'op': 'SUM', 'column': 'status'}]",
+        "[{'op': 'SUM', 'column': 'status', 'name': 'a'}], 'formulas': [{'name': 'f', 'expression': '$a / 2'}]",
+        "[{'op': 'SUM', 'column': 'status', 'name': 'a'}, {'op': 'COUNT', 'name': 'b'}], 'formulas': [{'name': 'f', 'expression': '$a + $b'}]"
+      })
+  void lowSumKeepsFiringWithoutEvents(String calculations) {
+    putLowSumTrigger(calculations);
+    simulation.advanceTime(30_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "['duration_ms']"})
+  void lowSumKeepsFiringWhileOnlyOtherEventsArrive(String breakdowns) {
+    putLowSumTrigger(
+        "[{'op': 'SUM', 'column': 'status', 'filters': [{'column': 'status', 'op': '=', 'value': 100}]}], 'breakdowns': "
+            + breakdowns);
+    sendTraffic(30);
+
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
+  private void putLowSumTrigger(String calculations) {
+    putTrigger(
+        formatTrigger(
+            ("'time_range': 8, 'calculations': " + calculations).replace('\'', '"'), "<", 5_000));
+    sendTraffic(20, createGroups(1));
+  }
+
+  private void putGroupedTrigger(int rangeSeconds) {
+    putTrigger(formatGroupedTrigger(rangeSeconds));
+  }
+
+  private static String formatGroupedTrigger(int rangeSeconds) {
+    return formatTrigger("\"breakdowns\": [\"status\"], \"time_range\": " + rangeSeconds, "<", 1);
+  }
+
+  private static List<Request> createGroups(int groupCount) {
+    return IntStream.range(100, 100 + groupCount).mapToObj(Request::ofStatus).toList();
+  }
+
+  private List<String> listFiringKeys() {
+    return readStatus().detail().triggeredGroups().stream().map(Incident.Group::key).toList();
+  }
+}
