@@ -6,6 +6,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryLoss;
+import dev.baton.bookkeeper.storage.EntryLoss.Evidence;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class DiskIntegrity {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskIntegrity.class);
+  private static final long READ_RETRY_MS = 10_000;
 
   private final Path directory;
 
@@ -53,6 +55,7 @@ final class DiskIntegrity {
   private final DiskCounter counter;
   private final RebootDetector reboots;
   private final long predecessorStopMs;
+  private volatile long readRetryEndMs = Long.MAX_VALUE;
   private volatile boolean isIntact;
   private volatile Optional<String> lossDescription = Optional.empty();
 
@@ -86,9 +89,23 @@ final class DiskIntegrity {
     return directory;
   }
 
-  /** Makes the bookie deny no entry until its peers have restored it, also after a restart. */
+  /**
+   * Makes the bookie deny no entry until its peers have restored it, also after a restart. Throws
+   * for a read error that is still new, so that the start is repeated before it overwrites the
+   * inventory.
+   */
   void recordLoss(EntryLoss loss) throws IOException {
-    if (isIntact || loss.isProven()) {
+    if (loss.evidence() == Evidence.READ_ERROR) {
+      long nowMs = ThreadEventLoop.readMonotonicMs();
+      readRetryEndMs = Math.min(readRetryEndMs, nowMs + READ_RETRY_MS);
+      if (nowMs < readRetryEndMs) {
+        throw new IOException(loss.description());
+      }
+    }
+    boolean isProven =
+        loss.isProven()
+            || (loss.evidence() == Evidence.EMPTY_JOURNAL && Files.exists(sentinelFile));
+    if (isIntact || isProven) {
       LOG.warn("The journal may lack acknowledged entries: {}", loss.description());
       lossDescription = Optional.of(loss.description());
     }
@@ -100,7 +117,7 @@ final class DiskIntegrity {
     isIntact = false;
     Files.deleteIfExists(identityFile);
     DurableFiles.syncPath(directory);
-    if (loss.isProven()) {
+    if (isProven) {
       counter.markStale();
     }
   }
@@ -169,6 +186,7 @@ final class DiskIntegrity {
       knownEnds = Map.of();
       lossDescription = Optional.empty();
     }
+    readRetryEndMs = Long.MAX_VALUE;
     counter.storeIdentity();
     reboots.recordBoot();
   }

@@ -1,5 +1,6 @@
 package dev.baton.bookkeeper.storage;
 
+import dev.baton.bookkeeper.storage.EntryLoss.Evidence;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.Feature;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ final class JournalInventory implements Closeable {
   /** Keeps the tail file within one sector, so that a power loss does not tear it. */
   private static final int MAX_TAIL_FILE_COUNT = 120;
 
+  private final Path journalDirectory;
   private final Path manifestFile;
   private final Path tailFile;
   private final FeatureGate features;
@@ -55,6 +59,7 @@ final class JournalInventory implements Closeable {
     manifestFile = journalDirectory.resolveSibling("journal-manifest");
     tailFile = journalDirectory.resolveSibling("journal-tail");
     this.features = features;
+    this.journalDirectory = journalDirectory;
   }
 
   /** Returns what the intact files record, and reports to {@code listener} if that is not all. */
@@ -64,8 +69,13 @@ final class JournalInventory implements Closeable {
     if (!isRequired && Files.notExists(manifestFile) && Files.notExists(tailFile)) {
       return new Contents(entryCounts, 0, false);
     }
-    ByteBuffer listed = readPayload(manifestFile, MANIFEST_FORMAT, listener).orElse(null);
-    ByteBuffer tail = readPayload(tailFile, TAIL_FORMAT, listener).orElse(null);
+    // Without the inventory, a journal that was truncated between two entries looks complete.
+    Evidence evidence =
+        !isRequired
+            ? Evidence.AMBIGUOUS
+            : isJournalEmpty() ? Evidence.EMPTY_JOURNAL : Evidence.DAMAGE;
+    ByteBuffer listed = readPayload(manifestFile, MANIFEST_FORMAT, evidence, listener).orElse(null);
+    ByteBuffer tail = readPayload(tailFile, TAIL_FORMAT, evidence, listener).orElse(null);
     if (listed == null) {
       return new Contents(entryCounts, 0, false);
     }
@@ -76,7 +86,7 @@ final class JournalInventory implements Closeable {
     if (tail != null) {
       long number = tail.getLong();
       if (number > endNumber) {
-        listener.recordLoss(new EntryLoss(manifestFile + " is older than " + tailFile, false));
+        listener.recordLoss(new EntryLoss(manifestFile + " is older than " + tailFile, evidence));
       }
       for (; tail.hasRemaining(); number++) {
         int entryCount = tail.getInt();
@@ -147,6 +157,12 @@ final class JournalInventory implements Closeable {
     }
   }
 
+  private boolean isJournalEmpty() throws IOException {
+    try (Stream<Path> files = Files.list(journalDirectory)) {
+      return files.findAny().isEmpty();
+    }
+  }
+
   private byte[] encodeTail() {
     byte[] payload = new byte[Long.BYTES + MAX_TAIL_FILE_COUNT * Integer.BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(payload).putLong(firstTailNumber);
@@ -155,13 +171,16 @@ final class JournalInventory implements Closeable {
   }
 
   private static Optional<ByteBuffer> readPayload(
-      Path file, StoredFormat format, EntryLoss.Listener listener) throws IOException {
+      Path file, StoredFormat format, Evidence evidence, EntryLoss.Listener listener)
+      throws IOException {
     try {
       return Optional.of(
           ByteBuffer.wrap(format.unwrapPayload(Files.readAllBytes(file), file.toString())));
-    } catch (IOException | CorruptDataException _) {
-      listener.recordLoss(new EntryLoss(file + " is missing or damaged", false));
-      return Optional.empty();
+    } catch (NoSuchFileException | CorruptDataException _) {
+      listener.recordLoss(new EntryLoss(file + " is missing or damaged", evidence));
+    } catch (IOException e) {
+      listener.recordLoss(new EntryLoss("cannot read " + file + ": " + e, Evidence.READ_ERROR));
     }
+    return Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.bookkeeper.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.bookkeeper.storage.EntryLoss.Evidence;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.DurableFiles;
 import java.io.IOException;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /** Fills an {@link EntryIndex} from the disk, and compares that with the inventory. */
 final class JournalLoader {
   /** An {@link EntryLoss} whose entries were in {@code fileNumber}, below {@code endPosition}. */
-  private record FileLoss(String description, boolean isProven, long fileNumber, int endPosition) {}
+  private record FileLoss(
+      String description, Evidence evidence, long fileNumber, int endPosition) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JournalLoader.class);
 
@@ -68,17 +70,14 @@ final class JournalLoader {
         losses.add(
             new FileLoss(
                 name.resolveJournal(directory) + " is missing",
-                expected.entryCounts().containsKey(name),
+                classifyEvidence(expected.entryCounts().containsKey(name)),
                 name.number(),
                 Integer.MAX_VALUE));
       }
     }
     for (FileLoss loss : losses) {
       listener.recordLoss(
-          new EntryLoss(
-              loss.description(),
-              loss.isProven() && expected.isCurrent(),
-              collectUnaffectedEnds(loss)));
+          new EntryLoss(loss.description(), loss.evidence(), collectUnaffectedEnds(loss)));
     }
     for (JournalFileName name : latest.values()) {
       paths.remove(name.resolveJournal(directory));
@@ -113,6 +112,7 @@ final class JournalLoader {
       return;
     }
     Optional<String> defect;
+    boolean hasReadError;
     int lossEnd = Integer.MAX_VALUE;
     JournalFile file = index.addFile(name);
     try {
@@ -122,8 +122,10 @@ final class JournalLoader {
           new JournalScan(directory, name, expected.isCurrent() && expected.endNumber() > 0);
       index.addRuns(name, scan.listRuns());
       defect = scan.findDefect();
+      hasReadError = scan.hasReadError();
       lossEnd = scan.findLossEnd(syncedCount - file.countEntries());
     } catch (IOException e) {
+      hasReadError = true;
       defect = Optional.of("cannot open or fsync " + name.resolveJournal(directory) + ": " + e);
     }
     boolean isProven = file.countEntries() < syncedCount;
@@ -132,10 +134,19 @@ final class JournalLoader {
           defect.orElse(
               "%s has %d of its %d fsynced entries"
                   .formatted(name.resolveJournal(directory), file.countEntries(), syncedCount));
-      losses.add(new FileLoss(description, isProven, name.number(), lossEnd));
+      losses.add(
+          new FileLoss(
+              description,
+              hasReadError ? Evidence.READ_ERROR : classifyEvidence(isProven),
+              name.number(),
+              lossEnd));
       file.hasUnknownEntries = true;
       index.markDamaged(file, description);
     }
+  }
+
+  private Evidence classifyEvidence(boolean contradictsInventory) {
+    return contradictsInventory && expected.isCurrent() ? Evidence.DAMAGE : Evidence.AMBIGUOUS;
   }
 
   private Map<Long, Long> collectUnaffectedEnds(FileLoss loss) {

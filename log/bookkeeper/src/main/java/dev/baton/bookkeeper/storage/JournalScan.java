@@ -27,6 +27,7 @@ final class JournalScan {
   private final JournalFile file;
   private @Nullable String defect;
   private int defectEnd;
+  private boolean hasReadError;
 
   /** The runs of invalid bytes that an entry follows. Each has held at least one entry. */
   private int invalidRunCount;
@@ -50,6 +51,10 @@ final class JournalScan {
 
   List<IndexFile.Run> listRuns() {
     return entries.exportRuns(file);
+  }
+
+  boolean hasReadError() {
+    return hasReadError;
   }
 
   /** Describes the first bytes that are neither an entry nor padding. */
@@ -78,6 +83,7 @@ final class JournalScan {
         } catch (IOException e) {
           noteDefect("a read error (" + e.getMessage() + ")", position);
           defectEnd = position + byteCount;
+          hasReadError = true;
         }
       }
       return bytes;

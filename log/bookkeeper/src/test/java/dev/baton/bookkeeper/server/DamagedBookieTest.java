@@ -18,8 +18,11 @@ import dev.baton.node.NodeCondition.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +56,55 @@ class DamagedBookieTest extends BookieFaultFixture {
     bookies.startBookie(0);
     assertThat(fenceWithRetries()).isEqualTo(20);
     assertServesAlone(1, appended);
+  }
+
+  @Test
+  void twoBookiesWithoutTheirInventoriesCannotShortenASegment() throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(20);
+    for (int index = 0; index < 2; index++) {
+      bookies.stopBookie(index);
+      Files.delete(bookies.getDisk(index).resolve(INDEX));
+      damageRecord(index, appended.get(10), FileDamage.TRUNCATE);
+      Files.write(bookies.getDisk(index).resolve("bookie/journal-tail"), new byte[0]);
+    }
+
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertFenceKeepsFailing();
+  }
+
+  @Test
+  void twoBookiesOutlastReadErrorsAtTheirStart() throws Exception {
+    bookies.stopBookie(2);
+    appendRecords(20);
+    Map<Path, byte[]> contents = new HashMap<>();
+    for (int index = 0; index < 2; index++) {
+      bookies.stopBookie(index);
+      Files.delete(bookies.getDisk(index).resolve(INDEX));
+      Path file = bookies.getDisk(index).resolve(JOURNAL);
+      contents.put(file, Files.readAllBytes(file));
+      // A link to itself fails each open with an I/O error.
+      Files.delete(file);
+      Files.createSymbolicLink(file, file);
+    }
+
+    List<Thread> starts =
+        IntStream.range(0, 3)
+            .mapToObj(index -> Thread.ofPlatform().start(() -> bookies.startBookie(index)))
+            .toList();
+    Thread.sleep(1_500);
+    for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+      Files.move(
+          Files.write(directory.resolve("intact"), file.getValue()),
+          file.getKey(),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+    for (Thread start : starts) {
+      start.join();
+    }
+
+    assertThat(fenceWithRetries()).isEqualTo(20);
   }
 
   @Test
