@@ -217,7 +217,7 @@ final class KafkaHealth {
     checks.add(new HealthCheck(name, outcome, detail, outcome == Outcome.PASSED ? "" : remedy));
   }
 
-  private static String getValue(Config settings, String key) {
+  static String getValue(Config settings, String key) {
     return Optional.ofNullable(settings.get(key)).map(ConfigEntry::value).orElse("unknown");
   }
 }

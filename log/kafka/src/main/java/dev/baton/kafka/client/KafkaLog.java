@@ -11,6 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 final class KafkaLog implements SharedLog {
   private final TopicPartition partition;
   private final KafkaClients clients;
+  private final TopicGuard guard;
   private final boolean isSystemPartition;
   private final Consumer<TopicPartition> onReadFailure;
   private CompletableFuture<?> lastSend = CompletableFuture.allOf();
@@ -21,11 +22,13 @@ final class KafkaLog implements SharedLog {
       TopicPartition partition,
       boolean isSystemPartition,
       KafkaClients clients,
+      TopicGuard guard,
       Consumer<TopicPartition> onReadFailure) {
     this.onReadFailure = onReadFailure;
     this.partition = partition;
     this.isSystemPartition = isSystemPartition;
     this.clients = clients;
+    this.guard = guard;
   }
 
   @Override
@@ -68,6 +71,7 @@ final class KafkaLog implements SharedLog {
     // A deletion, which frees disk space, needs a claim.
     if (header.kind() != ChainHeader.Kind.CLAIM) {
       clients.diskReserve().requireFreeSpace(isSystemPartition);
+      guard.requireSafeTopic();
     }
     return clients
         .producers()

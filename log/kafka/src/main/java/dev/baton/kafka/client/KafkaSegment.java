@@ -11,6 +11,7 @@ import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.metadata.PartitionSegments.Extent;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.TrimmedRecordsException;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
@@ -38,6 +39,7 @@ final class KafkaSegment implements SegmentReader {
   private final SegmentId id;
   private final KafkaClients clients;
   private final LogTopic topic;
+  private final TopicGuard guard;
   private final SegmentTable table;
   private final FeatureGate features;
   private final KafkaLog log;
@@ -50,6 +52,7 @@ final class KafkaSegment implements SegmentReader {
       SegmentId id,
       KafkaClients clients,
       LogTopic topic,
+      TopicGuard guard,
       SegmentTable table,
       FeatureGate features,
       Consumer<TopicPartition> onReadFailure) {
@@ -57,14 +60,22 @@ final class KafkaSegment implements SegmentReader {
     this.id = id;
     this.clients = clients;
     this.topic = topic;
+    this.guard = guard;
     this.table = table;
-    log = new KafkaLog(topic.getPartition(id), topic.isSystemSegment(id), clients, onReadFailure);
+    log =
+        new KafkaLog(
+            topic.getPartition(id), topic.isSystemSegment(id), clients, guard, onReadFailure);
     chain = new ChainReader(log, id);
   }
 
   CompletableFuture<SegmentAppender> createSegment() {
     return diagnoseFailure(
-        "create", 0, topic.createOnce(clients.admin()).thenCompose(_ -> openChain(1)));
+        "create",
+        0,
+        topic
+            .createOnce(clients.admin())
+            .thenCompose(_ -> guard.verifyForCreation())
+            .thenCompose(_ -> openChain(1)));
   }
 
   /** The deletion of another segment may trim the first record before the extent protects it. */
@@ -195,7 +206,7 @@ final class KafkaSegment implements SegmentReader {
           "offset " + fromOffset + " of segment " + id + " was trimmed");
     }
     if (offset < logStart) {
-      throw new LogMismatchException(
+      throw new LostRecordsException(
           "offsets %d to %d of %s are missing: Kafka deleted them, although segment %s needs them"
               .formatted(offset, logStart - 1, topic.getPartition(id), id));
     }
@@ -273,7 +284,7 @@ final class KafkaSegment implements SegmentReader {
           Futures.awaitResult(
               log.append(ChainHeader.ofClaim(new SegmentId(id.partition(), 0, 0)), new byte[0]));
       if (logEnd < confirmedEnd) {
-        throw new LogMismatchException(
+        throw new LostRecordsException(
             "%s was shortened: it ends at offset %d, but segment %s was confirmed up to offset %d; a broker that lacked records became its leader"
                 .formatted(topic.getPartition(id), logEnd, id, confirmedEnd));
       }

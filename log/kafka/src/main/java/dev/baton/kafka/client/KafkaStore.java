@@ -43,14 +43,15 @@ public final class KafkaStore implements SegmentStore {
   private final BrokerProbe brokerProbe = new BrokerProbe();
   private final Cancellable subscription;
   private final KafkaClients clients;
+  private final TopicGuard guard = new TopicGuard(this::verifyUsersTopic);
   private final String address;
   private final String name;
   private final String ownClusterId;
   private final ClusterCredentials credentials;
   private final TableCache<LogTopic.Identity> identities;
 
-  /** Guarded by this. Present while Baton runs the brokers. */
-  private Optional<String> ownAddress;
+  /** Changed under this monitor. Present while Baton runs the brokers. */
+  private volatile Optional<String> ownAddress;
 
   private Map<String, String> clientProperties;
 
@@ -151,6 +152,13 @@ public final class KafkaStore implements SegmentStore {
     clients.close();
   }
 
+  /** Nobody else can change a topic on the brokers that Baton runs. */
+  private void verifyUsersTopic() {
+    if (ownAddress.isEmpty()) {
+      topic.verifyDurability(clients.admin());
+    }
+  }
+
   private synchronized void followBrokers() {
     Optional<String> current = findOwnAddress();
     if (!current.equals(ownAddress)) {
@@ -180,7 +188,7 @@ public final class KafkaStore implements SegmentStore {
   }
 
   private KafkaSegment openSegment(SegmentId id) {
-    return new KafkaSegment(id, clients, topic, table, features, this::requestVerification);
+    return new KafkaSegment(id, clients, topic, guard, table, features, this::requestVerification);
   }
 
   /** A broker sends its files unchecked, so only its readers notice that they are corrupt. */

@@ -9,6 +9,7 @@ import dev.baton.common.Versioned;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.kafka.metadata.TopicLayout;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
@@ -29,14 +30,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterResult;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +74,15 @@ final class LogTopic {
                   "LogAppendTime")));
 
   static final int COPY_COUNT = 3;
+
+  /** With another value of one of these, Kafka can lose a confirmed record. */
+  private static final List<String> DURABILITY_KEYS =
+      List.of(
+          "flush.messages",
+          "unclean.leader.election.enable",
+          "cleanup.policy",
+          "retention.ms",
+          "retention.bytes");
 
   /** Kafka frees disk space by whole files. */
   private static final Map<String, String> FILE_SETTINGS =
@@ -142,19 +156,19 @@ final class LogTopic {
     }
     String clusterId = awaitReply(admin.describeCluster().clusterId());
     if (!clusterId.equals(expected.kafkaClusterId())) {
-      throw new LogMismatchException(
+      throw new LostRecordsException(
           "a different Kafka cluster answers at the address of \"%s\": its ID is %s, not %s"
               .formatted(logCluster, clusterId, expected.kafkaClusterId()));
     }
     try {
       String topicId = describeTopic(admin).topicId().toString();
       if (!topicId.equals(expected.topicId())) {
-        throw new LogMismatchException(
+        throw new LostRecordsException(
             "topic %s was deleted and recreated: its ID is %s, not %s"
                 .formatted(name, topicId, expected.topicId()));
       }
     } catch (UnknownTopicOrPartitionException _) {
-      throw new LogMismatchException("topic " + name + " was deleted");
+      throw new LostRecordsException("topic " + name + " was deleted");
     }
   }
 
@@ -172,6 +186,49 @@ final class LogTopic {
     }
     if (Futures.awaitResult(readIdentity()).isEmpty()) {
       createTopic(admin);
+    }
+  }
+
+  /**
+   * Throws {@link LogMismatchException} unless the topic is the recorded one, and keeps each
+   * confirmed record in two racks. Blocks.
+   */
+  void verifyDurability(Admin admin) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    KafkaFuture<Map<ConfigResource, Config>> settingsReply =
+        admin.describeConfigs(List.of(resource)).all();
+    KafkaFuture<Collection<Node>> brokersReply = KafkaCalls.describeAllBrokers(admin).nodes();
+    TopicDescription description = describeTopic(admin);
+    // The cached identity spares the metadata, without which appends must continue.
+    if (!description
+        .topicId()
+        .toString()
+        .equals(Futures.awaitResult(createOnce(admin)).topicId())) {
+      verifyIdentity(admin);
+    }
+
+    Config settings = requireNonNull(awaitReply(settingsReply).get(resource));
+    for (String key : DURABILITY_KEYS) {
+      String value = KafkaHealth.getValue(settings, key);
+      if (!value.equals(REQUIRED_SETTINGS.get(key))) {
+        throw new LogMismatchException(
+            "topic %s has %s=%s, not %s".formatted(name, key, value, REQUIRED_SETTINGS.get(key)));
+      }
+    }
+
+    int ackCount = Integer.parseInt(KafkaHealth.getValue(settings, "min.insync.replicas"));
+    Collection<List<Integer>> racks = groupByRack(awaitReply(brokersReply)).values();
+    for (TopicPartitionInfo partition : description.partitions()) {
+      List<Integer> replicas = partition.replicas().stream().map(Node::id).toList();
+      // Kafka lowers min.insync.replicas to the number of replicas.
+      int quorumSize = Math.min(ackCount, replicas.size());
+      if (quorumSize < 2
+          || racks.stream()
+              .anyMatch(rack -> replicas.stream().filter(rack::contains).count() >= quorumSize)) {
+        throw new LogMismatchException(
+            "one rack can ack alone on partition %d of topic %s: its replicas are %s, and min.insync.replicas=%d"
+                .formatted(partition.partition(), name, replicas, ackCount));
+      }
     }
   }
 

@@ -10,10 +10,12 @@ import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
 import dev.baton.common.TestCertificates;
 import dev.baton.common.TestPorts;
+import dev.baton.common.UnavailableException;
 import dev.baton.kafka.client.ClientSettings;
 import dev.baton.kafka.client.PeerSecurity;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.HealthCheck.Outcome;
 import dev.baton.log.segment.SegmentAppender;
@@ -46,6 +48,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Clusters that users register with their own {@code client_properties}, and what they may do to
@@ -178,18 +182,27 @@ class UsersClusterTest {
   @Test
   void preflightRefusesOverriddenTopicSettings() {
     SegmentStore store = openStore("overridden");
-    awaitReply(
-        admin
-            .incrementalAlterConfigs(
-                Map.of(
-                    new ConfigResource(ConfigResource.Type.TOPIC, "baton-overridden-test"),
-                    List.of(
-                        new AlterConfigOp(
-                            new ConfigEntry("flush.messages", "100"), AlterConfigOp.OpType.SET))))
-            .all());
+    alterTopic("overridden", "flush.messages", "100");
     HealthCheck check = waitForCheck(store, "durability", Outcome.FAILED);
     assertThat(check.detail()).contains("flush.messages=100");
     assertThat(check.remedy()).contains("flush.messages=1}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unsynced, flush.messages, 100", "single, min.insync.replicas, 1"})
+  void aWeakenedTopicTakesNeitherNewSegmentsNorAppends(String name, String key, String value) {
+    SegmentStore store = openStore(name);
+    SegmentAppender appender = awaitResult(store.createSegment(TestSegments.createId()));
+
+    alterTopic(name, key, value);
+
+    Conditions.waitUntil(
+        "an append is refused",
+        TestBrokers.TIMEOUT,
+        () -> appender.appendRecord(new byte[1]).handle((_, failure) -> failure != null).join());
+    assertThatThrownBy(() -> awaitResult(store.createSegment(TestSegments.createId())))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining(key + "=" + value);
   }
 
   @Test
@@ -242,7 +255,7 @@ class UsersClusterTest {
           .hasMessageContaining("recreated");
     }
     assertThatThrownBy(() -> TestSegments.readRecords(store, id, 0, end))
-        .isInstanceOf(LogMismatchException.class)
+        .isInstanceOf(LostRecordsException.class)
         .hasMessageContaining("recreated");
   }
 
@@ -322,6 +335,13 @@ class UsersClusterTest {
         reopened,
         successor,
         TestSegments.appendRecords(awaitResult(reopened.createSegment(successor)), 5, 100));
+  }
+
+  private static void alterTopic(String logCluster, String key, String value) {
+    ConfigResource topic =
+        new ConfigResource(ConfigResource.Type.TOPIC, "baton-" + logCluster + "-test");
+    AlterConfigOp change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    awaitReply(admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all());
   }
 
   private static SegmentStore openStore(String name) {
