@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue<T> {
   static final long OVERRUN_NS = 10_000_000;
 
-  /** An environment whose last quantum took longer would only block the spare threads too. */
+  /**
+   * An environment whose last quantum took longer could block the last spare thread too, and never
+   * gets it.
+   */
   private static final long MAX_SPARE_QUANTUM_NS = 100_000_000;
 
   /** One turn of {@code work} on a thread. */
@@ -57,7 +60,10 @@ final class RunQueue<T> {
     }
 
     boolean qualifiesForSpareThread() {
-      return !waiting.isEmpty() && runningCount == 0 && lastQuantumNs <= MAX_SPARE_QUANTUM_NS;
+      return !waiting.isEmpty()
+          && runningCount == 0
+          && (lastQuantumNs <= MAX_SPARE_QUANTUM_NS
+              || startTimesNs.size() < threadCount + spareThreadCount - 1);
     }
   }
 

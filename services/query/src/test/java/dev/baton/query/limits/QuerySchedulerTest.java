@@ -103,6 +103,26 @@ final class QuerySchedulerTest {
   }
 
   @Test
+  void environmentWithSlowStepsKeepsOneSpareThreadAndLeavesTheLast() {
+    long secondNs = 1_000_000_000;
+    RunQueue<String> queue = new RunQueue<>(1, QueryScheduler.SPARE_THREAD_COUNT);
+    queue.addQuantum(new RunQueue.Quantum<>(1, 0, 0, "endless"));
+    queue.startQuantum(0);
+    queue.addQuantum(new RunQueue.Quantum<>(2, 0, 1, "slow"));
+    queue.addQuantum(new RunQueue.Quantum<>(3, 0, 2, "slow"));
+    for (RunQueue.Quantum<String> quantum :
+        List.of(queue.startQuantum(secondNs), queue.startQuantum(2 * secondNs))) {
+      queue.addQuantum(quantum);
+      queue.finishQuantum(quantum, 3 * secondNs);
+    }
+
+    assertThat(queue.startQuantum(3 * secondNs)).isNotNull();
+    assertThat(queue.startQuantum(4 * secondNs)).isNull();
+    queue.addQuantum(new RunQueue.Quantum<>(4, 0, 3, "fast"));
+    assertThat(queue.startQuantum(4 * secondNs).work()).isEqualTo("fast");
+  }
+
+  @Test
   void stepsOnTheLargestBlocksLeaveScratchMemoryForOtherEnvironments() throws Exception {
     BlockHeader largest = new BlockHeader(Integer.MAX_VALUE, 0, 0, Integer.MAX_VALUE);
     createGroup(1)
