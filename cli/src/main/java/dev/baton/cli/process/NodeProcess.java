@@ -58,6 +58,7 @@ import org.slf4j.LoggerFactory;
 /** What every node runs whatever its role: ports, health, metrics, registration and shutdown. */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long RESTORE_CHECK_INTERVAL_MS = 500;
 
   private final NodeFiles files;
   private final NodeHealth health = new NodeHealth();
@@ -107,6 +108,7 @@ public final class NodeProcess {
             health);
     http.setStartProblems(() -> health.getStatus().problems());
     serveMonitoring(node);
+    exitAfterRestore(connection.metadata());
     watchHeadroom(connection);
     watchCredentials(node, http, clientTls);
 
@@ -145,6 +147,19 @@ public final class NodeProcess {
             .stream()
             .toList());
     return tracker;
+  }
+
+  /** The stop is graceful, because a query node may hold events that the restore has lost. */
+  private void exitAfterRestore(MetadataStore metadata) {
+    shutdownOrder.push(
+        new PeriodicTask(
+            "restore-watch",
+            RESTORE_CHECK_INTERVAL_MS,
+            metadata::requiresRestart,
+            () -> {
+              LOG.error("Exiting: {}", metadata.findRefusal().orElse(""));
+              Runtime.getRuntime().exit(1);
+            }));
   }
 
   private void watchHeadroom(ClusterConnection connection) {

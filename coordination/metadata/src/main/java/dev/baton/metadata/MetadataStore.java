@@ -3,6 +3,7 @@ package dev.baton.metadata;
 import dev.baton.common.Backoff;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
+import dev.baton.metadata.protocol.MetadataProtocol;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -53,6 +54,18 @@ public interface MetadataStore {
   /** Returns why the controllers refuse this process, for example after a restore. */
   default Optional<String> findRefusal() {
     return Optional.empty();
+  }
+
+  /** Returns whether the caches precede a restore, so that only a new process can continue. */
+  default boolean requiresRestart() {
+    return findRefusal()
+        .filter(reason -> reason.endsWith(MetadataProtocol.RESTART_ADVICE))
+        .isPresent();
+  }
+
+  /** Returns the time of the restore from which the caches descend, or 0. */
+  default long getRestoreTimeMs() {
+    return 0;
   }
 
   /**

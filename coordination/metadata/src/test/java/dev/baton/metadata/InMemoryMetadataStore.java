@@ -19,6 +19,16 @@ public final class InMemoryMetadataStore implements MetadataStore {
   private long lastVersion;
   private volatile Optional<String> refusal = Optional.empty();
   private volatile boolean areCachesCurrent = true;
+  private volatile long restoreTimeMs;
+
+  public void setRestoreTimeMs(long timeMs) {
+    restoreTimeMs = timeMs;
+  }
+
+  @Override
+  public long getRestoreTimeMs() {
+    return restoreTimeMs;
+  }
 
   public void setCachesCurrent(boolean isCurrent) {
     areCachesCurrent = isCurrent;

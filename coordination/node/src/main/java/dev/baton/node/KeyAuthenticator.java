@@ -70,6 +70,9 @@ public final class KeyAuthenticator {
    * For a kind that reads, it blocks while the {@link KeyLease} has expired.
    */
   public Environment authenticateRequest(RequestHead request, ApiKey.Kind kind) {
+    if (metadata.requiresRestart()) {
+      throw new UnavailableException("this node's keys precede a restore; ask another node");
+    }
     String key = findKey(request);
     if (key != null && kind != ApiKey.Kind.INGEST) {
       lease.awaitLease();

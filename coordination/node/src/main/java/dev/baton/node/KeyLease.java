@@ -48,7 +48,15 @@ public final class KeyLease {
   KeyLease(NodeContext node) {
     metadata = node.cluster().metadata();
     environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
-    peerPoller = new PeerPoller(node.cluster().rpc(), node.cluster().awaitTable(Tables.NODES));
+    peerPoller =
+        new PeerPoller(
+            node.cluster().rpc(),
+            node.cluster().metadata(),
+            node.cluster().awaitTable(Tables.NODES));
+    node.rpc()
+        .addMethod(
+            PeerPoller.READ_RESTORE_TIME,
+            _ -> CompletableFuture.completedFuture(metadata.getRestoreTimeMs()));
     node.rpc().addMethod(READ_ZXID, _ -> CompletableFuture.completedFuture(getNewestZxid()));
     node.rpc()
         .addMethod(

@@ -32,7 +32,11 @@ public final class PartitionMaps {
   /** Blocks until the environments have loaded. */
   public PartitionMaps(NodeContext node) {
     environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
-    peerPoller = new PeerPoller(node.cluster().rpc(), node.cluster().awaitTable(Tables.NODES));
+    peerPoller =
+        new PeerPoller(
+            node.cluster().rpc(),
+            node.cluster().metadata(),
+            node.cluster().awaitTable(Tables.NODES));
     node.rpc()
         .addMethod(
             FETCH,

@@ -1,6 +1,8 @@
 package dev.baton.node;
 
 import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
@@ -20,8 +22,12 @@ import java.util.function.BiConsumer;
  * node may not know the feature level either, so it sends its request at any level. Thread-safe and
  * non-blocking.
  */
-record PeerPoller(RpcClient rpc, TableCache<NodeInfo> nodes) {
+record PeerPoller(RpcClient rpc, MetadataStore metadata, TableCache<NodeInfo> nodes) {
   static final long TIMEOUT_MS = 2_000;
+
+  /** The reply is {@link MetadataStore#getRestoreTimeMs}. */
+  static final RpcMethod<Boolean, Long> READ_RESTORE_TIME =
+      RpcMethod.ofJson("node.restore-time", Boolean.class, Long.class);
 
   /** How long the other nodes are awaited once the majority has replied. */
   private static final long GRACE_PERIOD_MS = 200;
@@ -41,7 +47,8 @@ record PeerPoller(RpcClient rpc, TableCache<NodeInfo> nodes) {
       if (peer.role() == Role.QUERY || peer.role() == Role.INGEST) {
         calls.add(
             rpc.call(peer.rpcEndpoint(), method, request, TIMEOUT_MS)
-                .thenAccept(reply -> listener.accept(peer, reply))
+                .thenAcceptBoth(
+                    requireSameRestore(peer), (reply, _) -> listener.accept(peer, reply))
                 .exceptionallyCompose(failure -> checkEarlierRelease(peer, method, failure))
                 .thenRun(() -> {
                   if (peer.role() == Role.QUERY && replyCount.incrementAndGet() == majority) {
@@ -55,11 +62,30 @@ record PeerPoller(RpcClient rpc, TableCache<NodeInfo> nodes) {
     return result;
   }
 
+  /** A restore issues transaction IDs and versions again, so those of another mean nothing here. */
+  private CompletableFuture<Void> requireSameRestore(NodeInfo peer) {
+    return rpc.call(peer.rpcEndpoint(), READ_RESTORE_TIME, true, TIMEOUT_MS)
+        .thenAccept(timeMs -> {
+          if (timeMs != metadata.getRestoreTimeMs()) {
+            throw new UnavailableException(
+                "node " + peer.name() + " has the metadata of another restore");
+          }
+        })
+        .exceptionallyCompose(failure ->
+            isMissingMethod(READ_RESTORE_TIME, failure)
+                ? CompletableFuture.allOf()
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isMissingMethod(RpcMethod<?, ?> method, Throwable failure) {
+    return RpcServer.describeMissingMethod(method.name())
+        .equals(Futures.unwrapCause(failure).getMessage());
+  }
+
   /** A starting node lacks {@code method} too, but also the one that every release serves. */
   private CompletableFuture<Void> checkEarlierRelease(
       NodeInfo peer, RpcMethod<?, ?> method, Throwable failure) {
-    return RpcServer.describeMissingMethod(method.name())
-            .equals(Futures.unwrapCause(failure).getMessage())
+    return isMissingMethod(method, failure)
         ? rpc.call(
                 peer.rpcEndpoint(),
                 KeyAuthenticator.HAS_VERSIONS,

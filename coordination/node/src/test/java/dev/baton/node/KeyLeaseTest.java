@@ -102,6 +102,33 @@ class KeyLeaseTest {
   }
 
   @Test
+  void peerThatMissedARestoreRevokesNothing() {
+    KeyAuthenticator local = startAuthenticator("query-1");
+    startAuthenticator("query-2");
+    startAuthenticator("query-3");
+    List.of("query-1", "query-2").forEach(name -> stores.get(name).setRestoreTimeMs(1));
+    stores
+        .get("query-3")
+        .updateEntry(Tables.ENVIRONMENTS, "1", _ -> SHOP.withKeys(List.of()))
+        .join();
+
+    local.getLease().renewLease();
+
+    assertThat(authenticateKey(local, "ingest", ApiKey.Kind.INGEST)).isEqualTo(SHOP);
+  }
+
+  @Test
+  void nodeThatMissedARestoreAcceptsNoKey() {
+    KeyAuthenticator local = startAuthenticator("ingest-1");
+    stores
+        .get("ingest-1")
+        .setRefusal("the metadata was restored while node ingest-1 was running; restart it");
+
+    assertThatThrownBy(() -> authenticateKey(local, "ingest", ApiKey.Kind.INGEST))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
   void peersThatAreStartingConfirmNothing() {
     KeyAuthenticator local = startAuthenticator("query-1");
     local.getLease().renewLease();

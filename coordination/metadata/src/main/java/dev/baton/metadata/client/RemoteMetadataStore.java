@@ -62,6 +62,11 @@ public final class RemoteMetadataStore implements MetadataStore, Service {
   }
 
   @Override
+  public long getRestoreTimeMs() {
+    return tracker.findSeen().map(seen -> seen.lineage().restoreTimeMs()).orElse(0L);
+  }
+
+  @Override
   public <T> CompletableFuture<Optional<Versioned<T>>> readEntry(Table<T> table, String key) {
     return readEntries(table, List.of(key)).thenApply(List::getFirst);
   }

@@ -10,6 +10,9 @@ import java.io.UncheckedIOException;
 
 /** How nodes call the controllers for metadata. */
 public final class MetadataProtocol {
+  /** Ends the refusal of a process whose caches precede a restore, in every release. */
+  public static final String RESTART_ADVICE = "was running; restart it";
+
   private static final ObjectMapper MAPPER = Json.buildMapper(CBORMapper.builder());
 
   /** One method for all requests, so that a single idle connection is ready for any of them. */

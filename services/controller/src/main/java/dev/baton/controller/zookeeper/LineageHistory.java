@@ -6,6 +6,7 @@ import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.Lineage;
+import dev.baton.metadata.protocol.MetadataProtocol;
 import dev.baton.metadata.protocol.SeenMetadata;
 import dev.baton.metadata.protocol.StoredPage;
 import java.security.SecureRandom;
@@ -45,7 +46,7 @@ public record LineageHistory(long originId, @Nullable Restore restore, List<Epoc
         "the controllers' metadata is older than what %s has seen; start them on their latest disks, or stop all nodes and run \"baton restore\" for every controller"),
     INCOMPLETE_RESTORE(
         "the restored metadata lacks routes or keys that %s has seen; repeat \"baton restore\" with all query nodes present, or else with --discard-log"),
-    STALE_CACHES("the metadata was restored while %s was running; restart it");
+    STALE_CACHES("the metadata was restored while %s " + MetadataProtocol.RESTART_ADVICE);
 
     private final String template;
 
