@@ -10,6 +10,8 @@ An error while verifying the files counted as damage. The repair waits for both 
 
 While it waits, the controller verifies its files every 3 s, and starts on them if they pass. That is what a restart did. The cost is that read.
 
+A query node also read its copy of the metadata only once, and then offered a restore an empty one. It now reads it again, and the restore waits meanwhile, unless `--lost` names the node.
+
 ## Test
 
-`ControllerStartTest.twoControllersRegainTheQuorumOnceTheirFilesAreReadable`.
+`ControllerStartTest.twoControllersRegainTheQuorumOnceTheirFilesAreReadable` and `MetadataIdentityTest.copyThatWasUnreadableAtTheStartIsNotServedAsEmpty`.

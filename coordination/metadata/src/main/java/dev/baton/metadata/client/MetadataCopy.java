@@ -59,6 +59,9 @@ public final class MetadataCopy implements Service {
   private volatile MetadataImage stored = MetadataImage.EMPTY;
   private volatile @Nullable String fault;
 
+  /** An I/O error has hidden the stored copy since the start. */
+  private volatile boolean isUnread;
+
   // Owned by the task. It starts empty, because a restore invalidates the stored transaction IDs.
   private MetadataImage fetched = MetadataImage.EMPTY;
   private ImageDirectory directory;
@@ -85,6 +88,7 @@ public final class MetadataCopy implements Service {
     try {
       stored = directory.readImage();
     } catch (IOException | CorruptDataException e) {
+      isUnread = e instanceof IOException;
       fault = "the copy of the metadata in " + path + " is damaged: " + e.getMessage();
       LOG.warn("Replacing it from the controllers: {}", fault);
     }
@@ -102,7 +106,10 @@ public final class MetadataCopy implements Service {
   }
 
   public CompletableFuture<MetadataReply> answerRequest(MetadataRequest.ReadImage request) {
-    return CompletableFuture.completedFuture(stored.answerRequest(request));
+    return isUnread
+        ? CompletableFuture.supplyAsync(
+            () -> rereadImage().answerRequest(request), Thread::startVirtualThread)
+        : CompletableFuture.completedFuture(stored.answerRequest(request));
   }
 
   /** Returns why the copy is not current although the controllers may be. */
@@ -122,6 +129,18 @@ public final class MetadataCopy implements Service {
   @Override
   public void close() {
     task.close();
+  }
+
+  /** A restore must wait for a copy that may become readable, and not take it for absent. */
+  private MetadataImage rereadImage() {
+    try {
+      return new ImageDirectory(path).readImage();
+    } catch (CorruptDataException _) {
+      return MetadataImage.EMPTY;
+    } catch (IOException e) {
+      throw new UnavailableException(
+          "cannot read the copy of the metadata in " + path + ": " + e.getMessage(), e);
+    }
   }
 
   private boolean isOfReplacedRehearsal(ClusterSettings current) {
@@ -152,6 +171,7 @@ public final class MetadataCopy implements Service {
       }
       directory.writeImage(fetched);
       stored = fetched;
+      isUnread = false;
       nextProgressWriteMs = nowMs + PROGRESS_INTERVAL_MS;
       fault = null;
     } catch (IOException e) {

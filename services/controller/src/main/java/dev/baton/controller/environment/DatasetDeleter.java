@@ -81,7 +81,9 @@ public final class DatasetDeleter {
     Optional<Boolean> exists =
         isRepeated
             ? Optional.of(true)
-            : findEvents(new StorageMethods.DatasetRequest(environment.id(), name, endSequences));
+            : findEvents(new StorageMethods.DatasetRequest(environment.id(), name, endSequences))
+                // One replica may have applied a deletion that restored metadata lacks.
+                .filter(hasEvents -> hasEvents || cluster.awaitSettings().lastLogRestart() == null);
     if (!exists.orElse(true)) {
       throw new BatonException(
           ErrorCode.NOT_FOUND,

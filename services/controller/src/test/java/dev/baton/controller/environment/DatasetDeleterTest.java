@@ -12,6 +12,7 @@ import dev.baton.log.map.FakeFences;
 import dev.baton.logclient.protocol.Ownership;
 import dev.baton.logclient.protocol.TailReply;
 import dev.baton.logclient.protocol.TailReport;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
@@ -63,6 +64,20 @@ class DatasetDeleterTest {
         .isInstanceOfSatisfying(
             BatonException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.NOT_FOUND));
     assertThat(listDeletions()).isEmpty();
+  }
+
+  @Test
+  void recordsADeletionAfterARestoreAlthoughOneReplicaLacksTheDataset() {
+    cluster.putEntry(
+        Tables.SETTINGS,
+        Tables.SINGLETON_KEY,
+        cluster
+            .settings
+            .withFeatureLevel(3)
+            .withLogRestart(new ClusterSettings.LastLogRestart(1, false), "blue"));
+
+    assertThat(deleter.deleteDataset(SHOP, "debug").warning()).contains("check its name");
+    assertThat(listDeletions()).hasSize(1);
   }
 
   @Test

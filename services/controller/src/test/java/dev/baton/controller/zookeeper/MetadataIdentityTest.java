@@ -9,11 +9,13 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.TestPorts;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
 import dev.baton.controller.restore.ImageImport;
 import dev.baton.log.route.Route;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.client.ImageDirectory;
+import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.client.RemoteMetadataStore;
 import dev.baton.metadata.client.SeenMetadataTracker;
@@ -28,6 +30,7 @@ import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.NettyRpcClient;
 import dev.baton.transport.rpc.RpcServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -281,6 +284,23 @@ class MetadataIdentityTest {
     ensemble.damageDisk(leaderIndex);
     assertThatThrownBy(() -> StoredMetadata.readImage(ensemble.getDisk(leaderIndex)))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void copyThatWasUnreadableAtTheStartIsNotServedAsEmpty(@TempDir Path directory)
+      throws IOException {
+    Path copyDirectory = directory.resolve(MetadataCopy.DIRECTORY_NAME);
+    Path unreadable = Files.createDirectories(copyDirectory.resolve("image"));
+    try (MetadataCopy copy =
+        new MetadataCopy(directory, store, () -> FeatureGate.INITIAL_LEVEL, _ -> 0, List.of())) {
+      assertThatThrownBy(() -> MetadataImage.EMPTY.fetchChanges(copy::answerRequest))
+          .isInstanceOf(UnavailableException.class);
+
+      Files.delete(unreadable);
+      new ImageDirectory(copyDirectory).writeImage(store.fetchImage(MetadataImage.EMPTY));
+
+      assertThat(MetadataImage.EMPTY.fetchChanges(copy::answerRequest).findSettings()).isPresent();
+    }
   }
 
   @Test
