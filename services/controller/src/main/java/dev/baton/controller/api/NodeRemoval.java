@@ -16,6 +16,7 @@ import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.FanOut;
@@ -60,6 +61,11 @@ public final class NodeRemoval {
     Versioned<NodeInfo> entry = entries.get(name);
     if (node == null || entry == null) {
       throw new BatonException(ErrorCode.NOT_FOUND, "node \"" + name + "\" is not registered");
+    }
+    if (node.info().role() == Role.CONTROLLER) {
+      throw new ConflictException(
+          "node \"%s\" is a controller, and stays a member of the quorum; start it again, on another host or an empty disk if necessary"
+              .formatted(name));
     }
     if (!node.isDown()) {
       throw new ConflictException("node \"" + name + "\" is running; stop it first");

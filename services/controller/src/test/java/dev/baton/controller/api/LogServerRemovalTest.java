@@ -77,6 +77,15 @@ class LogServerRemovalTest {
     assertThatThrownBy(() -> removal.removeNode("blue-b")).hasMessageContaining("last two copies");
   }
 
+  @Test
+  void refusesAController() {
+    cluster.startNode("controller-2", Role.CONTROLLER, "b");
+    cluster.setSilence("controller-2", 10_000);
+
+    assertThatThrownBy(() -> createRemoval(Set.of()).removeNode("controller-2"))
+        .hasMessageContaining("is a controller");
+  }
+
   private NodeRemoval createRemoval(Set<String> crashedNames) {
     ClusterAccess access =
         cluster.connectController((name, _) -> {
