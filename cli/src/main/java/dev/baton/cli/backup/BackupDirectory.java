@@ -16,6 +16,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.SupportedLevel;
 import dev.baton.metadata.registry.Tables;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -87,7 +89,13 @@ public record BackupDirectory(Path path) {
                                   .ifPresent(fault -> faults.put(partition, fault)),
                           executor))
                   .toList()));
-      storeMetadata(fetchImage.get());
+      MetadataImage image = fetchImage.get();
+      storeMetadata(image);
+      Set<NodeInfo> queryNodes = new HashSet<>(image.readTable(Tables.NODES).values());
+      queryNodes.removeIf(node -> node.role() != Role.QUERY);
+      for (int partition = 0; partition < settings.partitionCount(); partition++) {
+        getBatchIds().saveIds(cluster.rpc(), queryNodes, partition);
+      }
     }
     return new Result(settings, faults);
   }
@@ -125,6 +133,10 @@ public record BackupDirectory(Path path) {
           "--output %s has changes of environments, keys or rules that the cluster lacks, because it was restored from other metadata; restore from this backup, or back up into another directory"
               .formatted(path));
     }
+  }
+
+  BatchIdFiles getBatchIds() {
+    return new BatchIdFiles(path.resolve("metadata", "batch-ids"));
   }
 
   Path getReplicasDirectory() {

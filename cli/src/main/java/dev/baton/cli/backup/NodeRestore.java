@@ -209,6 +209,8 @@ public final class NodeRestore {
           warnings.append("\nWarning: ").append(e.getMessage());
         }
         installedCount++;
+        BatchIdFiles.ofRestore(node.resolveDataDirectory())
+            .writeRuns(placement.partition(), backup.getBatchIds().readRuns(placement.partition()));
       }
     }
     if (request.discardLog()) {

@@ -2,6 +2,7 @@ package dev.baton.cli.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.cli.backup.BatchIdFiles;
 import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
@@ -117,6 +118,7 @@ final class Roles {
           case LOG -> this::startLogServer;
           case INGEST -> this::startIngestNode;
           case QUERY -> {
+            BatchIdFiles.serveIds(node);
             MetadataCopy copy = startMetadataCopy();
             yield () -> {
               copy.requireUsableIn(node.cluster().awaitSettings());
@@ -249,6 +251,8 @@ final class Roles {
             TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());
     LogClient log = openLog();
     log.serveBatchIds(node.rpc());
+    // Services stop in reverse order, so this follows the replicas' last flush.
+    trackService(() -> BatchIdFiles.saveOwnIds(node, node.cluster().awaitSettings()));
     Map<String, String> zones =
         topology.listNodes(Role.QUERY).stream()
             .collect(Collectors.toMap(NodeSpecification::name, NodeSpecification::zone));

@@ -16,6 +16,7 @@ import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
+import dev.baton.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class Bootstrap {
   private static final long CREATION_DELAY_MS = 700;
 
   private final MetadataStore metadata;
+  private final RpcClient rpc;
   private final MetadataServer server;
   private final SegmentStores stores;
   private final ControlSettings settings;
@@ -56,6 +58,7 @@ public final class Bootstrap {
       ControlSettings settings,
       Optional<MetadataRestore> restore) {
     this.metadata = node.cluster().metadata();
+    this.rpc = node.cluster().rpc();
     this.server = server;
     this.stores = stores;
     this.settings = settings;
@@ -94,7 +97,7 @@ public final class Bootstrap {
     if (LogRestart.isPending(metadata)) {
       requireLeadership("create the new log");
       retryIntervalMs = SEGMENT_RETRY_INTERVAL_MS;
-      LogRestart.createSegments(metadata, stores);
+      LogRestart.createSegments(metadata, rpc, stores);
     }
     if (restore.isPresent()) {
       restore.get().deleteRequest();

@@ -182,16 +182,22 @@ public final class ReplicaBackup {
 
   /** Returns the manifests of a stopped node's replicas, except for unreadable ones. */
   public static List<Manifest> readManifests(Path nodeDataDirectory) throws IOException {
+    return LocalDisk.ofNode(nodeDataDirectory).listPartitions().stream()
+        .flatMap(partition -> findManifest(nodeDataDirectory, partition).stream())
+        .toList();
+  }
+
+  /** Returns the stored manifest of a replica, if it is readable. */
+  public static Optional<Manifest> findManifest(Path nodeDataDirectory, int partition) {
     LocalDisk disk = LocalDisk.ofNode(nodeDataDirectory);
-    List<Manifest> manifests = new ArrayList<>();
-    for (int partition : disk.listPartitions()) {
-      try {
-        manifests.add(ManifestFile.readManifest(disk.openDirectory(partition)));
-      } catch (IOException | BatonException _) {
-        // The replica has never flushed, or reports this fault when it starts.
-      }
+    try {
+      return Files.exists(disk.root().resolve(Integer.toString(partition)))
+          ? Optional.of(ManifestFile.readManifest(disk.openDirectory(partition)))
+          : Optional.empty();
+    } catch (IOException | BatonException _) {
+      // The replica has never flushed, or reports this fault when it starts.
+      return Optional.empty();
     }
-    return manifests;
   }
 
   /** Returns whether {@link #permitGap} still applies. */

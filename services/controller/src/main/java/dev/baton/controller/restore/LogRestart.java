@@ -3,8 +3,10 @@ package dev.baton.controller.restore;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.controller.ClockNumbers;
+import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.format.IdRun;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.format.RecordState;
@@ -17,9 +19,14 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Retention;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.transport.rpc.RpcClient;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +108,7 @@ public final class LogRestart {
   }
 
   /** Carries out a pending plan. Blocks, and may be repeated after a failure. */
-  public static void createSegments(MetadataStore metadata, SegmentStores stores) {
+  public static void createSegments(MetadataStore metadata, RpcClient rpc, SegmentStores stores) {
     Versioned<Plan> plan =
         Futures.awaitResult(metadata.readEntry(TABLE, Tables.SINGLETON_KEY)).orElse(null);
     if (plan == null) {
@@ -112,9 +119,16 @@ public final class LogRestart {
             .orElseThrow()
             .value();
     Set<String> createdKeys = Futures.awaitResult(metadata.readTable(Tables.ROUTES)).keySet();
+    Set<NodeInfo> queryNodes =
+        new HashSet<>(Futures.awaitResult(MetadataReads.readValues(metadata, Tables.NODES)));
+    queryNodes.removeIf(node -> node.role() != Role.QUERY);
     for (Route lost : plan.value().routes()) {
       if (!createdKeys.contains(Table.formatKey(lost.partition()))) {
-        Route route = createRoute(stores, lost, retention.startOf(lost.partition()));
+        RecentBatchIds ids = new RecentBatchIds();
+        ids.fetchFrom(rpc, queryNodes, RecentBatchIds.READ_SAVED, lost.partition());
+        Route route =
+            createRoute(
+                stores, lost, retention.startOf(lost.partition()), ids.streamRuns(0).toList());
         Futures.awaitResult(
             metadata.commit(
                 List.of(Tables.ROUTES.put(route.partition(), route, Versioned.ABSENT))));
@@ -124,8 +138,12 @@ public final class LogRestart {
         metadata.commit(List.of(TABLE.delete(Tables.SINGLETON_KEY, plan.version()))));
   }
 
-  /** Writes a segment with one heartbeat at {@code start}, which an ordinary takeover continues. */
-  private static Route createRoute(SegmentStores stores, Route lost, Checkpoint start) {
+  /**
+   * Writes a segment with a snapshot of {@code batchIds} at {@code start}, which an ordinary
+   * takeover continues.
+   */
+  private static Route createRoute(
+      SegmentStores stores, Route lost, Checkpoint start, List<IdRun> batchIds) {
     Segment previous = lost.currentSegment();
     SegmentId id =
         new SegmentId(lost.partition(), start.position().epoch(), new SecureRandom().nextLong());
@@ -134,9 +152,17 @@ public final class LogRestart {
             stores.getStore(previous.logCluster()).thenCompose(store -> store.createSegment(id)));
     RecordState state =
         new RecordState(
-            start.sequence(), start.checksum(), 0, 0, System.currentTimeMillis(), start.position());
-    for (LogRecord record :
-        List.of(new LogRecord.Header(id), new LogRecord.Group(state, List.of(), List.of()))) {
+            start.sequence(),
+            start.checksum(),
+            batchIds.stream().mapToLong(IdRun::idCount).sum(),
+            0,
+            System.currentTimeMillis(),
+            start.position());
+    List<LogRecord> records =
+        new ArrayList<>(
+            List.of(new LogRecord.Header(id), new LogRecord.Group(state, List.of(), List.of())));
+    batchIds.forEach(run -> records.add(new LogRecord.Group(state, List.of(), List.of(run))));
+    for (LogRecord record : records) {
       Futures.awaitResult(appender.appendRecord(RecordCodec.encodeRecord(record)));
     }
     Futures.awaitResult(appender.closeSegment());

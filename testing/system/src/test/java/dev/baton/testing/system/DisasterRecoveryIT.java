@@ -1,5 +1,6 @@
 package dev.baton.testing.system;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,7 @@ class DisasterRecoveryIT {
 
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
   private final Map<IngestTenant, Integer> sentCounts = new LinkedHashMap<>();
+  private final Map<IngestTenant, List<?>> lastBatches = new HashMap<>();
   private final AtomicInteger notificationCount = new AtomicInteger();
   private HttpServer recipient;
 
@@ -118,6 +121,7 @@ class DisasterRecoveryIT {
     cluster.local().stopCluster();
     nodes.wipeDisks(nodes.listAll());
     runProcedure("All disks are lost");
+    postBatch(first, requireNonNull(lastBatches.get(first)));
     createTenant("third", 0);
     assertIngestAndAllEvents();
     assertThat(
@@ -278,6 +282,11 @@ class DisasterRecoveryIT {
                     "data",
                     Map.of("number", number)))
             .toList();
+    lastBatches.put(tenant, batch);
+    postBatch(tenant, batch);
+  }
+
+  private void postBatch(IngestTenant tenant, List<?> batch) {
     ApiClient ingest = cluster.client().connectRole(ClusterFile.INGEST, tenant.key());
     Deadline.after(TIMEOUT).retryCall(() -> ingest.postIdempotent("/1/batch/numbered", batch));
   }

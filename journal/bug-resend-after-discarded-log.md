@@ -1,0 +1,26 @@
+# operator-8: after `restore --discard-log`, a resend was stored twice
+
+A model testing the operator's tools backed up a batch, restored the backup on empty disks, and resent the batch within a minute.
+
+## Cause
+
+Only the log stored the batch IDs, and the new log started without any.
+
+## Fix
+
+Query nodes already keep the IDs that they have read in memory. A backup and a graceful stop now save them, and the controller writes them into each new log as its first snapshot.
+A node offers an ID only if its own files hold that batch. Taking the IDs straight from the backup would have been shorter, but with a damaged file the writer would then have
+dropped the resend of a lost batch.
+
+## What remains
+
+A batch that only a killed query node's files have is still stored twice, and so is one that the nodes read before their last start. That needs the IDs in the data files
+and through their merges, which was not built.
+
+## Cost
+
+About 17 bytes for each batch of the last 15 minutes, in the backup and at each graceful stop of a query node.
+
+## Tests
+
+`DisasterRecoveryIT` resends a batch of its backup. `BatchIdFilesTest` covers the filter, and shows the remaining case as an expected failure.
