@@ -29,12 +29,18 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the retained records that a consumer needs of a failed log cluster to their partition's
  * present one, a segment at a time, and again if the copy is lost. Confined to the loop.
  */
 final class CopyScheduler {
+  static final String STOP_DELAY_MESSAGE =
+      "it first copies the records that consumers need of a failed log cluster; SIGKILL stops it at once, and may lose them";
+
+  private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
   private static final long STOP_CHECK_INTERVAL_MS = 250;
 
   /**
@@ -80,6 +86,7 @@ final class CopyScheduler {
   private boolean isCopying;
   private boolean isStopping;
   private boolean mayStop;
+  private boolean hasLoggedStopDelay;
   private long stopRetryEndMs;
 
   /** {@code committedPositions} is a live view, by partition, of the slowest consumer. */
@@ -249,6 +256,10 @@ final class CopyScheduler {
     retained.pinSegment(task.source().id());
     queue.add(task.source());
     enqueuedCount++;
+    if (isStopping && !hasLoggedStopDelay) {
+      hasLoggedStopDelay = true;
+      LOG.warn("The node's stop is delayed: {}", STOP_DELAY_MESSAGE);
+    }
   }
 
   private CompletableFuture<?> copyNextSegment() {

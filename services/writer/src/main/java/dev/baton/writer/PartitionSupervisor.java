@@ -191,8 +191,7 @@ public final class PartitionSupervisor {
         agents.stream().filter(agent -> agent.getOwnership().equals(Ownership.UNKNOWN)).count();
     List<String> problems = new ArrayList<>();
     if (retention.copies().isDelayingStop()) {
-      problems.add(
-          "it first copies the records that consumers need of a failed log cluster; SIGKILL stops it at once, and may lose them");
+      problems.add(CopyScheduler.STOP_DELAY_MESSAGE);
     }
     if (unroutedCount > 0) {
       problems.add(unroutedCount + " partitions have no route yet");

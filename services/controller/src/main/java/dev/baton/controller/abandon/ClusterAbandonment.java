@@ -204,13 +204,18 @@ public final class ClusterAbandonment {
     awaitAll(stopped.stream().map(this::recordHandoff));
     awaitAll(stopped.stream().map(damage -> sendCommand(damage, destinations, snapshot)));
     new CopyBarrier(metadata, rpc, features, COPY_TIMEOUT_MS).awaitCopies(damages, snapshot);
+    List<ConsumerProgress> consumers =
+        Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS));
     Map<Integer, Route> routes = Futures.awaitResult(MetadataReads.readRoutes(metadata));
     awaitAll(
         damages.stream()
             .map(damage -> {
               Route latest = requireNonNull(routes.get(damage.route().partition()));
               return abandonEndedSegments(
-                  damage.withCopiesOf(latest), latest.currentSegment(), snapshot);
+                  damage.withCopiesOf(latest),
+                  latest.currentSegment(),
+                  CopyBarrier.findCommittedSequence(latest.partition(), consumers),
+                  snapshot);
             }));
   }
 
@@ -248,13 +253,14 @@ public final class ClusterAbandonment {
 
   /** The IDs go first, because a repeated command does not find an abandoned segment again. */
   private CompletableFuture<Versioned<Route>> abandonEndedSegments(
-      PartitionDamage damage, Segment current, ClusterSnapshot snapshot) {
+      PartitionDamage damage, Segment current, long committedSequence, ClusterSnapshot snapshot) {
     List<SequenceRange> ranges = damage.listRangesWithLostIds();
     CompletableFuture<?> removal =
         ranges.isEmpty() || !features.isEnabled(Feature.BATCH_ID_REMOVAL)
             ? CompletableFuture.allOf()
             : removeIds(current, ranges, snapshot);
-    return removal.thenCompose(_ -> updateRoute(damage, damage::abandonEndedSegments));
+    return removal.thenCompose(
+        _ -> updateRoute(damage, route -> damage.abandonEndedSegments(route, committedSequence)));
   }
 
   private CompletableFuture<Integer> removeIds(

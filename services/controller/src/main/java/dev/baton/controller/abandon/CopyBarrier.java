@@ -86,7 +86,7 @@ record CopyBarrier(MetadataStore metadata, RpcClient rpc, FeatureGate features, 
   }
 
   /** Returns the sequence below which no consumer needs events, even after its restart. */
-  private static long findCommittedSequence(int partition, List<ConsumerProgress> consumers) {
+  static long findCommittedSequence(int partition, List<ConsumerProgress> consumers) {
     return consumers.stream()
         .flatMap(consumer -> Stream.ofNullable(consumer.partitions().get(partition)))
         .mapToLong(progress -> progress.checkpoint().sequence())

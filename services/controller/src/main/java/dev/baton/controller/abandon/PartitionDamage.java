@@ -173,22 +173,29 @@ record PartitionDamage(
   /**
    * Returns {@code latest} without lost copies, and with each lost segment as abandoned. The
    * successor of a lost writer has done that for the current segment.
+   *
+   * @param committedSequence no consumer needs the events below it
    */
-  Route abandonEndedSegments(Route latest) {
+  Route abandonEndedSegments(Route latest, long committedSequence) {
     return latest.withSegments(
         latest.segments().stream()
             .map(segment -> segment.withCopy(findSurvivingCopy(segment).orElse(null)))
-            .map(this::abandonSegment)
+            .map(segment -> abandonSegment(segment, committedSequence))
             .toList());
   }
 
-  private Segment abandonSegment(Segment segment) {
+  private Segment abandonSegment(Segment segment, long committedSequence) {
     List<LostRange> lostRanges = losses.get(segment.id());
-    boolean wasEnded = segment.id().epoch() < route.currentSegment().id().epoch();
-    return lostRanges != null
-            && (wasEnded || (!isWriterLost() && segment.state() instanceof SegmentState.Evacuated))
-        ? segment.withState(new SegmentState.Abandoned(requireNonNull(segment.end()), lostRanges))
-        : segment;
+    boolean isOwnEnd = !isWriterLost() && segment.state() instanceof SegmentState.Evacuated;
+    if (lostRanges == null
+        || (segment.id().epoch() >= route.currentSegment().id().epoch() && !isOwnEnd)) {
+      return segment;
+    }
+    // A kept segment that they cannot repair leaves its servers unready.
+    boolean isNeeded = findCopiedSequence(segment) > committedSequence;
+    return segment.withState(
+        new SegmentState.Abandoned(
+            requireNonNull(segment.end()), isNeeded ? lostRanges : List.of()));
   }
 
   private Map<String, SegmentKnowledge> getCurrentKnowledge() {

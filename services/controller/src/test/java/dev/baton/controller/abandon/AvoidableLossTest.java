@@ -150,6 +150,18 @@ class AvoidableLossTest {
   }
 
   @Test
+  void partlyLostSegmentIsDiscardedIfItsCopyHasAllThatIsNeeded() {
+    isRetaining = true;
+    cluster.evacuatePartition(0, "green");
+    loseRecords(80, offset -> offset >= 80);
+
+    assertThat(abandonBlue(true).consumers()).isEmpty();
+
+    assertThat(getFirstSegment().copy()).isNotNull();
+    assertThat(cluster.getStore("blue").listSegments().join()).doesNotContain(FIRST_ID);
+  }
+
+  @Test
   void recordsOfAPendingSuccessorOnAnotherClusterAreKept() {
     cluster.prepareHandoff(0, "green");
     isWriterLost = true;
