@@ -13,7 +13,8 @@ A model testing queries against its own evaluator found the first six cases, and
 | An ID stored in mixed case was not found | Only two uniform cases were looked up. | Stored IDs are folded, and Bloom filters also get the folded form. |
 | A lone surrogate matched `?` | Encoding the operand replaced it. | Such an operand is not looked up. |
 
-Ignoring the Bloom filters of all plain-text ID columns was rejected: every trace lookup of a sender with upper-case or unpadded IDs would read all their dictionaries. So a block with 256
-or more trace IDs that an earlier release encoded still finds a mixed-case ID only as it was written.
+Ignoring the Bloom filters of all plain-text ID columns was rejected: every trace lookup of a sender with upper-case or unpadded IDs would read all their dictionaries. The first fix therefore
+trusted the filters of earlier releases, and a model testing it still missed such IDs in old blocks. A new filter now marks itself with a first word of all ones, which any release reads as
+false positives. Only old blocks with plain-text IDs have their dictionaries read.
 
 Tests: `EdgeValueQueryTest`, `TwoPassAggregationTest.namedCountTakesTwoPassesUnlessItHasFilters` and `QueryCommandTest.listingTakesATimeRangeAndRefusesAFilter`. All failed before.

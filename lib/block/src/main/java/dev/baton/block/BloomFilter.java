@@ -23,6 +23,12 @@ final class BloomFilter {
   private static final int MAX_ENTRIES_PER_PAGE = 1024;
   private static final byte[] TRACE_ID_NAME = "trace.trace_id".getBytes(UTF_8);
 
+  /**
+   * The first word of a filter of plain text that has the lower-case forms. Earlier releases' do
+   * not.
+   */
+  private static final long FOLDED_MARKER = -1;
+
   private BloomFilter() {}
 
   /** Returns whether large dictionaries of the field with this UTF-8 name get a filter. */
@@ -41,6 +47,9 @@ final class BloomFilter {
     byte[] filter = output.reserveBytes(wordCount * Long.BYTES);
     output.setSize(wordCount * Long.BYTES);
     Arrays.fill(filter, 0, output.size(), (byte) 0);
+    if (entries.form == TextForm.PLAIN) {
+      Bytes.setLong(filter, 0, FOLDED_MARKER);
+    }
     int offset = 0;
     for (int run = 0, index = 0; index < lengths.size; run++) {
       int length = (int) lengths.values[run];
@@ -70,6 +79,10 @@ final class BloomFilter {
       hasUpperCase |= Character.isUpperCase(text[index]);
     }
     return hasLowerCase && hasUpperCase;
+  }
+
+  static boolean hasFoldedEntries(ByteReader firstPage) {
+    return firstPage.readLong() == FOLDED_MARKER;
   }
 
   static boolean mightContain(int entryCount, IntFunction<ByteReader> readPage, byte[] entry) {

@@ -186,6 +186,12 @@ final class ColumnCursor {
             entryCount, page -> Part.borrowBytes(block, directory, findFilterPage(page)), stored);
   }
 
+  boolean mightHideMixedCase() {
+    return filterOffset != NO_PART
+        && form() == TextForm.PLAIN
+        && !BloomFilter.hasFoldedEntries(Part.borrowBytes(block, directory, findFilterPage(0)));
+  }
+
   private int findFilterPage(int page) {
     ByteReader pages = new ByteReader(directory, filterOffset);
     for (int i = 0; i < page; i++) {

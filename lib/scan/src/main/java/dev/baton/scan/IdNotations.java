@@ -41,6 +41,8 @@ final class IdNotations implements TextMatcher {
   /** All notations in one case, which Bloom filters and packed dictionaries can look up. */
   private final @Nullable Membership lookup;
 
+  private final boolean hasLetters;
+
   IdNotations(String field, Set<String> operands) {
     for (String operand : operands) {
       if (isHexId(field, operand)) {
@@ -49,6 +51,7 @@ final class IdNotations implements TextMatcher {
         otherTexts.add(operand);
       }
     }
+    hasLetters = literals.stream().flatMapToInt(String::chars).anyMatch(Character::isLetter);
     lookup = operands.size() > MAX_LOOKUP_ID_COUNT ? null : new Membership(listNotations(operands));
   }
 
@@ -73,7 +76,9 @@ final class IdNotations implements TextMatcher {
 
   @Override
   public boolean mightMatch(Column column) {
-    return lookup == null || lookup.mightMatch(column);
+    return lookup == null
+        || lookup.mightMatch(column)
+        || (hasLetters && column.mightHideMixedCase());
   }
 
   @Override

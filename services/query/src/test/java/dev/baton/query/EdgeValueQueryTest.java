@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.baton.block.BlockBuilder;
 import dev.baton.common.Json;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.time.Instant;
 import java.util.List;
@@ -92,6 +94,16 @@ final class EdgeValueQueryTest {
   }
 
   @Test
+  void findsAMixedCaseIdDespiteTheBloomFilterOfAnEarlierRelease() throws IOException {
+    try (InputStream input = getClass().getResourceAsStream("mixed-case-ids-level-3.block")) {
+      byte[] block = input.readAllBytes();
+      cluster.nodes.forEach(node -> node.appendBlock(1, TestQueryCluster.ENVIRONMENT, block));
+    }
+
+    assertThat(countEvents("trace.trace_id", "=", "'5dac%028x'".formatted(1))).isEqualTo(1);
+  }
+
+  @Test
   void loneSurrogateDoesNotMatchAQuestionMark() {
     appendEvents(List.of(Map.of("text", "?")));
 
@@ -147,6 +159,6 @@ final class EdgeValueQueryTest {
     String spec =
         "{'filters': [{'column': '%s', 'op': '%s', 'value': %s}], %s}"
             .formatted(column, op, valueJson, ALL_TIMES);
-    return cluster.runQuery("api", spec).at("/results/0/data/COUNT").asLong();
+    return cluster.runQuery("__all__", spec).at("/results/0/data/COUNT").asLong();
   }
 }

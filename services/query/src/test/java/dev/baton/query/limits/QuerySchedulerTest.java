@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.baton.block.BlockHeader;
 import dev.baton.common.Conditions;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
@@ -123,7 +124,19 @@ final class QuerySchedulerTest {
   }
 
   @Test
-  void stepsOnTheLargestBlocksLeaveScratchMemoryForOtherEnvironments() throws Exception {
+  void stepsOnTheLargestBlocksLeaveScratchMemoryForOtherEnvironments() {
+    assertThat(submitBesideTheLargestBlock(40_000)).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K55", message = "a step beside another environment's")
+  void stepsOfTwoEnvironmentsOnTheLargestBlocksRunTogether() {
+    assertThat(submitBesideTheLargestBlock(Integer.MAX_VALUE))
+        .as("a step beside another environment's")
+        .succeedsWithin(Duration.ofSeconds(2));
+  }
+
+  private CompletableFuture<Void> submitBesideTheLargestBlock(int rowCount) {
     BlockHeader largest = new BlockHeader(Integer.MAX_VALUE, 0, 0, Integer.MAX_VALUE);
     createGroup(1)
         .submitTask(_ ->
@@ -136,11 +149,8 @@ final class QuerySchedulerTest {
     Conditions.waitUntil(
         "the step holds its memory", Duration.ofSeconds(30), stepPermits::hasQueuedThreads);
 
-    CompletableFuture<Void> other =
-        createGroup(2)
-            .submitTask(_ -> ScratchMemory.runStep(new BlockHeader(40_000, 0, 0, 0), () -> false));
-
-    assertThat(other).succeedsWithin(Duration.ofSeconds(30));
+    return createGroup(2)
+        .submitTask(_ -> ScratchMemory.runStep(new BlockHeader(rowCount, 0, 0, 0), () -> false));
   }
 
   @Test
