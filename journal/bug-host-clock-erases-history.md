@@ -7,6 +7,9 @@ An age had to pass by the replica's clock and the writer's, which were one clock
 `RetentionClock` now takes the clocks of a majority of the controllers as the second opinion, both to date a file and to expire it. It shares the rules' delay of an hour after a jump.
 Only a prefix of expired files is dropped. A date in the future is skipped, because it would otherwise stop retention for as long as the clock was wrong by.
 
+A model reviewing the fix saw that with one controller down, the lower of two clocks dated the files. Dating now takes the higher, and expiry the lower
+(`lateClockDatesNoFileWhileAnotherControllerIsDown`).
+
 Reading the controllers' clocks needs feature level 4; before that only the rule of the prefix applies. Each query node makes three small calls every 10 s.
 
 Tests: `RetentionClockTest.wrongClockOfOneHostExpiresNothingEarly` and `fileThatWasMisdatedBeforeTheUpgradeExpiresNoEarlierFile`. All five cases failed before.

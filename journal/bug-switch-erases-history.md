@@ -10,4 +10,6 @@ wait for 15 more flushes, and the limit would never apply. So the measurement ma
 
 A cluster with any size limit writes each urgent flush once more, at the priority of merges. Until then those files do not count, so a node that lacks CPU can exceed its limit by them.
 
-Test: `RetentionEvidenceTest.urgentFlushCountsWithItsMergedSize`, which failed before.
+A model reviewing the fix saw that a full disk would then never recover: it has no space for that merge, so the limit would never count the file. Such a file is now merged in memory, only to learn its size.
+
+Tests: `RetentionEvidenceTest.urgentFlushCountsWithItsMergedSize`, and its variant for a full disk. Each failed before its fix.

@@ -41,12 +41,23 @@ public final class WallClocks {
    */
   public static CompletableFuture<Optional<Long>> measureMajorityOffsetMs(
       List<CompletableFuture<Long>> calls, EventLoop loop, long startMs) {
+    return measureMedianOffsetMs(calls, loop, startMs, Comparator.reverseOrder());
+  }
+
+  /** Like {@link #measureMajorityOffsetMs}, but the least offset that a majority has not passed. */
+  public static CompletableFuture<Optional<Long>> measureUpperOffsetMs(
+      List<CompletableFuture<Long>> calls, EventLoop loop, long startMs) {
+    return measureMedianOffsetMs(calls, loop, startMs, Comparator.naturalOrder());
+  }
+
+  private static CompletableFuture<Optional<Long>> measureMedianOffsetMs(
+      List<CompletableFuture<Long>> calls, EventLoop loop, long startMs, Comparator<Long> order) {
     return Futures.collectAll(
             calls.stream().map(call -> measureOffsetMs(call, loop, startMs)).toList())
         .thenApply(offsetsMs ->
             offsetsMs.stream()
                 .flatMap(Optional::stream)
-                .sorted(Comparator.reverseOrder())
+                .sorted(order)
                 .skip(offsetsMs.size() / 2)
                 .findFirst());
   }

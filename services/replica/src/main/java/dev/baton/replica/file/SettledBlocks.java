@@ -20,6 +20,12 @@ final class SettledBlocks {
   /** By environment ID: the block in which its start lies. */
   private final Map<Integer, Suffix> suffixes = new ConcurrentHashMap<>();
 
+  /**
+   * By environment ID: the share of its size that a merge would leave, if the disk is too full for
+   * one.
+   */
+  private final Map<Integer, Double> mergedShares = new ConcurrentHashMap<>();
+
   /** Null until a size limit needs it. */
   private volatile @Nullable Boolean isMerged;
 
@@ -35,6 +41,22 @@ final class SettledBlocks {
   /** Notes that a merge wrote the file, so that blocks which it cannot merge count as they are. */
   synchronized void markMerged() {
     isMerged = true;
+  }
+
+  /** Merges the blocks in memory, and from then on counts them with the resulting size. */
+  void measureMerge() {
+    for (int id : file.listEnvironmentIds().toArray()) {
+      long mergedBytes =
+          FileMerger.measureMergedBytes(
+              file.listBlocks(BlockFilter.ofEnvironment(id), EventFilter.ALL));
+      mergedShares.put(id, Math.min(1, (double) mergedBytes / file.measureBytes(id, 0)));
+    }
+    markMerged();
+  }
+
+  /** Applies the result of {@link #measureMerge} to some of an environment's stored bytes. */
+  long scaleBytes(int environmentId, long storedBytes) {
+    return (long) (mergedShares.getOrDefault(environmentId, 1.0) * storedBytes);
   }
 
   /** Returns whether the environment's blocks need neither a merge nor a dataset's erasure. */

@@ -26,7 +26,11 @@ public record SettledSizes(FileSet files, IntFunction<EventFilter> filters) {
           .forEach(id -> {
             EventFilter kept = filters.apply(id);
             if (file.settledBlocks.isSettled(id, kept)) {
-              sizes.merge(id, file.settledBlocks.measureBytes(id, kept.firstSequence()), Long::sum);
+              sizes.merge(
+                  id,
+                  file.settledBlocks.scaleBytes(
+                      id, file.settledBlocks.measureBytes(id, kept.firstSequence())),
+                  Long::sum);
             }
           });
     }
@@ -51,7 +55,7 @@ public record SettledSizes(FileSet files, IntFunction<EventFilter> filters) {
       }
       long start = Math.max(kept.firstSequence(), info.content().firstSequence());
       for (var block : file.settledBlocks.measureBlocks(environmentId, start).entrySet()) {
-        long sizeBytes = block.getValue();
+        long sizeBytes = file.settledBlocks.scaleBytes(environmentId, block.getValue());
         for (long end : listPartEnds(file, block.getKey(), start, timesByEnd.navigableKeySet())) {
           long timeMs = timesByEnd.ceilingEntry(end).getValue();
           boolean extendsRun =

@@ -55,7 +55,14 @@ public record ShardWriter(ShardFiles shard) {
 
   /** Turns the batches of {@code file} into row groups, as an ordinary flush does. */
   public void mergeBatches(FileInfo file, FileMerger merger) throws IOException {
-    rewriteFiles(List.of(file), merger, file.content(), file.sizeBytes());
+    if (shard.getUsableBytes() >= file.sizeBytes() + ShardFiles.RESERVED_BYTES) {
+      rewriteFiles(List.of(file), merger, file.content(), file.sizeBytes());
+      return;
+    }
+    // Only a size limit can free space now, and it needs this file's size.
+    try (FileSet files = shard.acquireFiles()) {
+      files.getFile(file).settledBlocks.measureMerge();
+    }
   }
 
   /**

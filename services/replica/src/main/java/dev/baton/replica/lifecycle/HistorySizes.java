@@ -11,6 +11,7 @@ import dev.baton.transport.rpc.RpcMethod;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -30,6 +31,34 @@ record HistorySizes(Map<Integer, HistorySizes.Partition> partitions) {
       long overheadBytes,
       Map<Integer, Long> sizes,
       Map<Integer, List<StoredRun>> runs) {
+    /**
+     * Returns the larger of two replicas, with the earlier of their times for each run. A replica
+     * dates its backlog by when it has caught up.
+     */
+    static Partition combineReplicas(Partition first, Partition second) {
+      boolean isFirstLarger = first.sumBytes() >= second.sumBytes();
+      Partition larger = isFirstLarger ? first : second;
+      Partition smaller = isFirstLarger ? second : first;
+      Map<Integer, List<StoredRun>> runs = new TreeMap<>(larger.runs);
+      runs.replaceAll(
+          (id, own) -> selectEarlierTimes(own, smaller.runs.getOrDefault(id, List.of())));
+      return new Partition(larger.starts, larger.overheadBytes, larger.sizes, runs);
+    }
+
+    private static List<StoredRun> selectEarlierTimes(
+        List<StoredRun> runs, List<StoredRun> others) {
+      NavigableMap<Long, Long> timesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, Long.MAX_VALUE));
+      others.forEach(run -> timesByEnd.put(run.endSequence(), run.arrivalTimeMs()));
+      return runs.stream()
+          .map(run ->
+              new StoredRun(
+                  Math.min(
+                      run.arrivalTimeMs(), timesByEnd.ceilingEntry(run.endSequence()).getValue()),
+                  run.endSequence(),
+                  run.sizeBytes()))
+          .toList();
+    }
+
     long sumBytes() {
       return overheadBytes + sumValues(sizes);
     }

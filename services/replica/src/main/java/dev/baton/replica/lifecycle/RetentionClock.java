@@ -15,6 +15,7 @@ import dev.baton.transport.rpc.RpcClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -84,11 +85,13 @@ final class RetentionClock {
     List<CompletableFuture<Long>> calls = WallClocks.readControllerClocks(rpc, nodes.listValues());
     needsMajority = !calls.isEmpty();
     return WallClocks.measureMajorityOffsetMs(calls, loop, startMs)
-        .thenAcceptAsync(offsetMs -> offsetMs.ifPresent(this::addSample), loop);
+        .thenAcceptBothAsync(
+            WallClocks.measureUpperOffsetMs(calls, loop, startMs), this::addSample, loop);
   }
 
-  private void addSample(long offsetMs) {
-    majorityOffsets.addSample(loop.monotonicMs(), offsetMs);
-    latestOffsetMs = offsetMs;
+  /** The two offsets differ only while a controller does not answer. */
+  private void addSample(Optional<Long> lowerOffsetMs, Optional<Long> upperOffsetMs) {
+    lowerOffsetMs.ifPresent(offsetMs -> majorityOffsets.addSample(loop.monotonicMs(), offsetMs));
+    upperOffsetMs.ifPresent(offsetMs -> latestOffsetMs = offsetMs);
   }
 }

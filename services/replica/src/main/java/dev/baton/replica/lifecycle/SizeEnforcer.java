@@ -12,14 +12,12 @@ import dev.baton.replica.file.HistoryStarts;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.StoredRun;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -183,8 +181,7 @@ final class SizeEnforcer {
                       partitions.merge(
                           entry.getKey(),
                           omitDeleted(entry.getValue(), sharedDeletions),
-                          BinaryOperator.maxBy(
-                              Comparator.comparingLong(HistorySizes.Partition::sumBytes))));
+                          HistorySizes.Partition::combineReplicas));
               return new HistorySizes(partitions);
             },
             context.runtime().diskExecutor());

@@ -46,6 +46,22 @@ class RetentionClockTest extends ReplicaScenario {
   }
 
   @Test
+  void lateClockDatesNoFileWhileAnotherControllerIsDown() {
+    limitAge();
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    cluster.disconnectNode("controller-2");
+    for (long deltaMs : List.of(-2 * RETENTION_MS, 2 * RETENTION_MS)) {
+      writerProcess.shiftWallClock(deltaMs);
+      nodes.getFirst().process().shiftWallClock(deltaMs);
+      simulation.advanceTime(20_000);
+      appendAndTrim();
+    }
+    restartNode(nodes.getFirst(), () -> {});
+
+    assertThat(readEvents(nodes.getLast())).hasSize(10);
+  }
+
+  @Test
   void fileThatWasMisdatedBeforeTheUpgradeExpiresNoEarlierFile() {
     cluster.setFeatureLevel(3);
     SimulatedQueryNode node = startPlacedNode(UNLIMITED);

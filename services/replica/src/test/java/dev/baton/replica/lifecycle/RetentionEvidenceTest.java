@@ -2,6 +2,7 @@ package dev.baton.replica.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.node.StorageMethods;
 import dev.baton.replica.ReplicaSettings;
@@ -116,6 +117,69 @@ class RetentionEvidenceTest extends ReplicaScenario {
     limitStoredBytes(measureStoredBytes(node) - 500);
     simulation.advanceTime(20_000);
     assertThat(countEvents(node)).isEqualTo(400);
+  }
+
+  @Test
+  void urgentFlushCountsWithItsMergedSizeIfTheDiskHasNoSpaceForTheMerge() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    restartNode(node, () -> node.bufferBytes = 1 << 20);
+    appendBatches(1, 1_000, 16_000);
+    appendBatches(400, 1, 0);
+    log.startEpoch(0);
+    simulation.advanceTime(20_000);
+    node.disk.setUsableBytes(4 << 20);
+
+    limitStoredBytes(20_000);
+    simulation.advanceTime(60_000);
+    assertThat(countEvents(node)).isEqualTo(1_400);
+
+    limitStoredBytes(12_000);
+    simulation.advanceTime(60_000);
+    assertThat(countEvents(node)).isEqualTo(400);
+  }
+
+  @Test
+  void backlogOfOneReplicaDoesNotDisplaceNewerEventsOfAnotherPartition() {
+    cluster = new TestCluster("first", 2);
+    cluster.placeReplicas(1, List.of("b"));
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    // Only the running replica merges these flushes, so the other is the larger.
+    nodes.getFirst().areMergesBlocked = true;
+    for (int flush = 0; flush < 16; flush++) {
+      TestEvents.appendEvents(log, 0, ENVIRONMENT + 1, 1);
+      simulation.advanceTime(20_000);
+    }
+    assertKeepsTheNewerPartition(nodes.getFirst(), nodes.getLast());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tools-7", message = "events of the newer partition")
+  void backlogOfAllReplicasDoesNotDisplaceNewerEventsOfAnotherPartition() {
+    cluster = new TestCluster("first", 2);
+    cluster.placeReplicas(1, List.of("b"));
+
+    assertKeepsTheNewerPartition(startPlacedNode(UNLIMITED), startNode("b", UNLIMITED));
+  }
+
+  /** Partition 0, and later partition 1, gets events while {@code stopped} is down. */
+  private void assertKeepsTheNewerPartition(
+      SimulatedQueryNode stopped, SimulatedQueryNode running) {
+    restartNode(
+        stopped,
+        () -> {
+          for (int partition = 0; partition < 2; partition++) {
+            TestEvents.appendEvents(log, partition, ENVIRONMENT, 3_000);
+            simulation.advanceTime(60_000);
+          }
+        });
+
+    limitStoredBytes(measureStoredBytes(stopped) * 3 / 2);
+    simulation.advanceTime(30_000);
+
+    assertThat(readEvents(running, 1, ENVIRONMENT).size())
+        .as("events of the newer partition")
+        .isEqualTo(3_000);
+    assertThat(countEvents(stopped)).isZero();
   }
 
   /** The second case has most bytes of the row group in its first few rows. */
