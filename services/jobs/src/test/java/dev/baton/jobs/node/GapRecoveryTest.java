@@ -50,21 +50,27 @@ class GapRecoveryTest {
   }
 
   @Test
-  void aDeadNodeIsAwaitedOnlyBriefly() {
+  void aSilentNodeIsAwaitedUntilItReturns() {
     cluster.abandonLog();
-    cluster.getProcess("job-2").crash();
-    simulation.advanceTime(20_000);
-    assertCount("job-1", 3);
+    cluster.getProcess("job-2").pause(120_000);
+    simulation.advanceTime(100_000);
+    assertThat(cluster.isReady("job-1")).isFalse();
+
+    simulation.advanceTime(40_000);
+    assertCount("job-1", 10);
   }
 
   @Test
-  void aNodeThatCannotLogItsStateIsAwaitedOnlyUntilTheTimeout() {
+  void aNodeThatCannotLogItsStateIsAwaitedUntilItCan() {
     cluster.abandonLog();
-    cluster.nodesWithoutLog.add("job-2");
-    simulation.advanceTime(30_000);
+    cluster.network.cutLink(RemoteLog.HOST, "job-2");
+    cluster.network.cutLink("job-2", RemoteLog.HOST);
+    simulation.advanceTime(100_000);
     assertThat(cluster.isReady("job-1")).isFalse();
-    simulation.advanceTime(50_000);
-    assertCount("job-1", 3);
+
+    cluster.network.healLinks();
+    simulation.advanceTime(20_000);
+    assertCount("job-1", 10);
   }
 
   @Test

@@ -25,33 +25,36 @@ class RuleBacklogTest {
   private SimulatedJobCluster cluster;
 
   @Test
-  void growingBacklogBecomesReportedGapAndReleasesTheLog() {
+  void growingBacklogRefusesItsEnvironmentAndSkipsNothing() {
     startCluster(FeatureGate.SUPPORTED_LEVEL);
     putRule("high", formatCountTrigger(">", 5, 10));
     putRule("rare", formatCountTrigger(">", 1_000, 600));
     cluster.putRule("slo", SloSpec.class, TestRules.formatSlo());
     sendEachSecond(20);
     cluster.blockDeferredLoops(200_000);
+    int sentCount = 20;
     for (int elapsedSeconds = 0; elapsedSeconds < 200; elapsedSeconds++) {
-      sendEachSecond(1);
+      if (cluster.listRefusedEnvironments().isEmpty()) {
+        cluster.sendEvents(0, 1, 200);
+        sentCount++;
+      }
+      simulation.advanceTime(1_000);
       assertThat(countRetainedEvents()).isLessThan(75);
     }
-    assertThat(cluster.listConditions()).anyMatch(message -> message.contains("skipped events"));
+    assertThat(cluster.listConditions()).anyMatch(message -> message.contains("refused"));
     SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);
-    sendEachSecond(40);
-
-    assertThat(cluster.listNotifications("costly")).as("alerts on a low count").isEmpty();
-    assertThat(cluster.listNotifications("high")).containsExactly(FIRING);
-    assertThat(readStatus("costly").computeState()).isEqualTo(State.OK);
-    assertThat(readStatus("costly").detail().gapSecond()).isNotNull();
-    assertThat(readStatus("slo").computeState()).isEqualTo(State.INCOMPLETE);
-    assertThat(readStatus("rare").computeState()).isEqualTo(State.INCOMPLETE);
-    assertThat(readStatus("rare").detail().problem()).contains("not counted");
+    simulation.advanceTime(10_000);
+    assertThat(cluster.listRefusedEnvironments()).isEmpty();
+    for (String id : List.of("costly", "high", "rare", "slo")) {
+      assertThat(readStatus(id).eventCount()).isEqualTo(sentCount);
+      assertThat(readStatus(id).detail().gapSecond()).isNull();
+    }
+    assertThat(cluster.listNotifications("high")).containsExactly(FIRING, RESOLVED);
+    assertThat(readStatus("slo").computeState()).isEqualTo(State.OK);
 
     cluster.sendEvents(0, 1_001, 200);
     simulation.advanceTime(20_000);
     assertThat(cluster.listNotifications("rare")).containsExactly(FIRING);
-    assertThat(cluster.listNotifications("high")).containsExactly(FIRING, RESOLVED);
     simulation.advanceTime(300_000);
     assertThat(cluster.listConditions()).isEmpty();
   }

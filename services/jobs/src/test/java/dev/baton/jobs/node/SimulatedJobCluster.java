@@ -11,6 +11,7 @@ import dev.baton.jobs.delivery.NotificationSender;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.RuleSpec;
+import dev.baton.jobs.state.DeferredRange;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.Checkpoint;
@@ -242,6 +243,13 @@ final class SimulatedJobCluster {
     log.appendBatch(
             partition, TestEvents.createBatch(simulation.random(), environmentId, requests), 0)
         .join();
+  }
+
+  List<Integer> listRefusedEnvironments() {
+    return nodes.values().stream()
+        .flatMap(node -> node.listExcessiveBacklogs().stream())
+        .map(DeferredRange.Key::environmentId)
+        .toList();
   }
 
   List<String> listConditions() {
