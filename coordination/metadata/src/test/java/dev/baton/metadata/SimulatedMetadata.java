@@ -24,9 +24,14 @@ public final class SimulatedMetadata {
 
   private final SimulatedNetwork network;
   private final InMemoryMetadataStore store = new InMemoryMetadataStore();
+  private long commitReplyDelayMs;
 
   public SimulatedMetadata(SimulatedNetwork network) {
     this.network = network;
+  }
+
+  public void setCommitReplyDelayMs(long delayMs) {
+    commitReplyDelayMs = delayMs;
   }
 
   /** Returns the true contents, without the network. */
@@ -81,7 +86,12 @@ public final class SimulatedMetadata {
 
     @Override
     public CompletableFuture<Long> commit(List<Change> changes) {
-      return network.callWithDuplicates(process, HOST, TIMEOUT_MS, () -> store.commit(changes));
+      CompletableFuture<Long> reply =
+          network.callWithDuplicates(process, HOST, TIMEOUT_MS, () -> store.commit(changes));
+      return commitReplyDelayMs == 0
+          ? reply
+          : reply.thenApplyAsync(
+              version -> version, task -> process.schedule(commitReplyDelayMs, task));
     }
 
     @Override

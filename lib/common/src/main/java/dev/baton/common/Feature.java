@@ -63,6 +63,14 @@ public enum Feature {
   RULE_GAPS(3),
   /** Version 4 of the job state; see {@code JobState}. */
   ALERT_HISTORY(4),
+  /**
+   * Job nodes report backlogs to the controller, whose throttles then refuse those environments.
+   */
+  RULE_BACKPRESSURE(4),
+  /** A rule names the deletion that preceded it, and a status the revisions of its groups. */
+  RULE_ORDER(4),
+  /** A job node sends a notification for one that cannot reach the recipient. */
+  NOTIFICATION_RELAYS(4),
   /** Job nodes read the wall clocks of the controllers. */
   WALL_CLOCKS(4),
 

@@ -1,11 +1,15 @@
 package dev.baton.jobs;
 
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.delivery.HttpNotificationSender;
+import dev.baton.jobs.delivery.NotificationSender;
+import dev.baton.jobs.delivery.RelayingSender;
 import dev.baton.jobs.node.JobContext;
 import dev.baton.jobs.node.JobLimits;
 import dev.baton.jobs.node.JobNode;
@@ -15,10 +19,12 @@ import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.PartitionedLog;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.JobStateSequences;
 import dev.baton.node.NodeContext;
+import dev.baton.node.RuleBacklogs;
 import dev.baton.node.WallClocks;
 import dev.baton.node.Widening;
 import io.micrometer.core.instrument.Gauge;
@@ -53,12 +59,15 @@ public final class JobService {
     List<ThreadEventLoop> deferredLoops =
         createLoops("job-deferred-", limits.deferredWorkerCount());
     TableCache<NodeInfo> nodes = cluster.awaitTable(Tables.NODES);
+    FeatureGate features = cluster.watchFeatures();
+    NotificationSender localSender =
+        cluster.awaitSettings().describesRehearsal() ? JobService::refuseNotification : sender;
     JobNode jobNode =
         new JobNode(
             new JobContext(
                 node.self().name(),
                 cluster.awaitSettings(),
-                cluster.watchFeatures(),
+                features,
                 limits,
                 loop,
                 workerLoops,
@@ -73,12 +82,21 @@ public final class JobService {
                 cluster.awaitTable(Tables.DELETIONS),
                 () -> JobStateSequences.listSequences(cluster.rpc(), nodes.listValues()),
                 () -> WallClocks.readControllerClocks(cluster.rpc(), nodes.listValues()),
-                cluster.awaitSettings().describesRehearsal()
-                    ? JobService::refuseNotification
-                    : sender,
+                new RelayingSender(localSender, () -> listRelays(node, features, nodes)),
                 cluster.meters()));
     node.rpc().addMethod(RuleStatus.METHOD, jobNode::readStatuses);
     node.rpc().addMethod(JobStateSequences.METHOD, _ -> jobNode.readStateSequence());
+    node.rpc()
+        .addMethod(
+            RelayingSender.METHOD,
+            notification ->
+                jobNode
+                    .requirePending(notification)
+                    .thenCompose(_ -> localSender.sendNotification(notification))
+                    .thenApply(_ -> true));
+    node.rpc()
+        .addMethod(
+            RuleBacklogs.METHOD, _ -> CompletableFuture.completedFuture(reportBacklogs(jobNode)));
     node.rpc().addMethod(Widening.METHOD, jobNode::prepareWidening);
     node.health().addReadinessCheck(jobNode::listProblems);
     node.health().addPartitionSource(jobNode::listPartitions);
@@ -102,6 +120,33 @@ public final class JobService {
       snapshotLoop.close();
       sender.close();
     };
+  }
+
+  private static RuleBacklogs reportBacklogs(JobNode jobNode) {
+    return new RuleBacklogs(
+        jobNode.listExcessiveBacklogs().stream()
+            .map(key -> new RuleBacklogs.Backlog(key.partition(), key.environmentId()))
+            .toList());
+  }
+
+  private static List<NotificationSender> listRelays(
+      NodeContext node, FeatureGate features, TableCache<NodeInfo> nodes) {
+    if (!features.isEnabled(Feature.NOTIFICATION_RELAYS)) {
+      return List.of();
+    }
+    return nodes.listValues().stream()
+        .filter(peer -> peer.role() == Role.JOB && !peer.name().equals(node.self().name()))
+        .<NotificationSender>map(peer ->
+            notification ->
+                node.cluster()
+                    .rpc()
+                    .call(
+                        peer.rpcEndpoint(),
+                        RelayingSender.METHOD,
+                        notification,
+                        RelayingSender.TIMEOUT_MS)
+                    .thenAccept(_ -> {}))
+        .toList();
   }
 
   private static CompletableFuture<Void> refuseNotification(Notification notification) {

@@ -6,6 +6,7 @@ import dev.baton.jobs.api.FieldChecker;
 import dev.baton.jobs.api.FieldReports;
 import dev.baton.jobs.api.RuleChecker;
 import dev.baton.jobs.api.RuleResource;
+import dev.baton.jobs.api.RuleStore;
 import dev.baton.jobs.api.RuleValidator;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.DeletionIndex;
@@ -39,14 +40,15 @@ public final class RuleApi {
             parsers);
     DeletionIndex deletions =
         new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});
+    RuleStore store =
+        new RuleStore(node.cluster().metadata(), node.cluster().watchFeatures(), deletions);
     FieldReports fieldReports = new FieldReports(fieldChecker);
     RequestGuard guard = new RequestGuard(ThreadEventLoop::readMonotonicMs);
     HttpRouter router = guard.wrapRouter(node.http());
     new RuleResource(
-            TriggerSpec.class, node.cluster(), authenticator, validator, fieldReports, deletions)
+            TriggerSpec.class, node.cluster(), authenticator, validator, fieldReports, store)
         .addRoutes(router, "/1/triggers");
-    new RuleResource(
-            SloSpec.class, node.cluster(), authenticator, validator, fieldReports, deletions)
+    new RuleResource(SloSpec.class, node.cluster(), authenticator, validator, fieldReports, store)
         .addRoutes(router, "/1/slos");
     return () -> {
       guard.close();

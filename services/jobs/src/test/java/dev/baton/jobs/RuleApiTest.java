@@ -16,6 +16,7 @@ import dev.baton.log.InMemoryPartitionedLog;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
@@ -339,6 +340,61 @@ class RuleApiTest {
         "{'name': 'a', 'threshold': {'op': '>', 'value': 1}, 'query': {%s}}".formatted(queryFields);
     sendRequest("POST", "/1/triggers/api", body.replace('\'', '"'), 400);
     assertThat(metadata.readTable(RuleGroup.TABLE).join()).isEmpty();
+  }
+
+  @Test
+  void changeOfARuleThatTheJobsLackIsNotReportedAsApplied() {
+    waitForField(createRule("/1/triggers/api", TRIGGER), "active", "true");
+    metadata
+        .updateEntry(
+            Tables.PLACEMENTS,
+            "1",
+            _ -> new Placement(1, List.of(), List.of(), List.of("stopped-job")))
+        .join();
+    String trigger = createRule("/1/triggers/api", TRIGGER);
+
+    sendRequest("PUT", trigger, TRIGGER, 202);
+    sendRequest("DELETE", trigger, "", 202);
+  }
+
+  @Test
+  void deletionOfADatasetCoversItsRulesWhateverTheClocks() {
+    String trigger = createRule("/1/triggers/API", TRIGGER);
+    waitForField(trigger, "active", "true");
+    Deletion deletion =
+        new Deletion(
+            1, "environment-1", "api", Map.of(), System.currentTimeMillis() - 120_000, null);
+    metadata.updateEntry(Tables.DELETIONS, deletion.key(), _ -> deletion).join();
+    waitForField(createRule("/1/triggers/API", TRIGGER), "active", "true");
+
+    sendRequest("GET", trigger, "", 404);
+  }
+
+  @Test
+  void limitsEditsByTheTotalOfTheEnvironment() {
+    String small = TRIGGER.replace("\"COUNT\"", "\"P99\", \"column\": \"a\"");
+    String large = small.replace("\"time_range\"", "\"breakdowns\": [\"b\"], \"time_range\"");
+    List<String> paths =
+        IntStream.range(0, 32).mapToObj(_ -> createRule("/1/triggers/api", small)).toList();
+    nodes.stopNode("job-1");
+    paths.forEach(path -> sendRequest("PUT", path, large, 202));
+    for (int count = paths.size(); count < 41; count++) {
+      sendRequest("PUT", createRule("/1/triggers/api", small), large, 202);
+    }
+
+    assertThat(sendRequest("POST", "/1/triggers/api", large, 400).toString()).contains("128 MiB");
+    sendRequest("PUT", createRule("/1/triggers/api", TRIGGER), large, 400);
+  }
+
+  @Test
+  void jobNodeWithoutCurrentMetadataIsNotReady() {
+    waitForField(createRule("/1/triggers/api", TRIGGER), "active", "true");
+    metadata.setCachesCurrent(false);
+
+    Conditions.waitUntil(
+        "the job node names the controllers",
+        TIMEOUT,
+        () -> jobNode.health().getStatus().problems().toString().contains("controllers"));
   }
 
   private void setFeatureLevel(int level) {

@@ -72,6 +72,8 @@ final class RateLimits {
     Long maxLoad = getMaxLoads(nowMs).get(flow);
     if (maxLoad == null) {
       throttleBuckets.remove(flow);
+    } else if (maxLoad == Throttle.RULE_BACKLOG) {
+      return "the environment's triggers and SLOs cannot keep up with its events; delete or simplify the costly ones";
     } else if (!throttleBuckets
         .computeIfAbsent(flow, _ -> new TokenBucket())
         .refillTokens(maxLoad.doubleValue(), nowMs)
@@ -108,6 +110,8 @@ final class RateLimits {
 
   private List<NodeCondition> listConditions() {
     return getMaxLoads(loop.monotonicMs()).entrySet().stream()
+        // The job node reports a backlog of rules.
+        .filter(throttle -> throttle.getValue() != Throttle.RULE_BACKLOG)
         .map(throttle -> describeThrottle(throttle.getKey(), throttle.getValue()))
         .toList();
   }

@@ -22,7 +22,13 @@ public final class UsageMethods {
   }
 
   /** Limits a flow's load per second, until the leader stops repeating it. */
-  public record Throttle(Flow flow, long maxLoad) {}
+  public record Throttle(Flow flow, long maxLoad) {
+    /**
+     * The {@code maxLoad} of a flow whose rules must catch up first. Needs {@code
+     * Feature.RULE_BACKPRESSURE}.
+     */
+    public static final long RULE_BACKLOG = -1;
+  }
 
   /** Only the leader sends {@code throttles}, which replace all earlier ones. */
   public record LoadRequest(@Nullable List<Throttle> throttles) {}

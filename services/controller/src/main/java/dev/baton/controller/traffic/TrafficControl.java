@@ -54,6 +54,7 @@ public final class TrafficControl implements Service {
   private final EnvironmentRegistry registry;
   private final TableCache<Environment> environments;
   private final LoadMonitor monitor;
+  private final RuleBacklogMonitor ruleBacklogs;
   private final MeanRates eventRates = new MeanRates();
   private final UsageCollector usage;
   private final Repartitioner repartitioner;
@@ -83,6 +84,7 @@ public final class TrafficControl implements Service {
                 environment -> repartitionedIds.add(environment.id()),
                 () -> repartitionedIds.remove(Integer.valueOf(key))));
     monitor = new LoadMonitor(cluster.rpc());
+    ruleBacklogs = new RuleBacklogMonitor(cluster.rpc());
     usage = new UsageCollector(cluster, snapshots, node.self().name());
     widthPolicy = new AutoPartitionPolicy(cluster.awaitSettings().partitionCount());
     ReaderBarrier barrier = new ReaderBarrier(cluster);
@@ -160,6 +162,10 @@ public final class TrafficControl implements Service {
     long nowMs = ThreadEventLoop.readMonotonicMs();
     List<Throttle> throttles =
         backpressure.planThrottles(ReplicaLags.measureLags(snapshot), monitor.listLoads(), nowMs);
+    if (isLeader && features.isEnabled(Feature.RULE_BACKPRESSURE)) {
+      ruleBacklogs.pollJobNodes(snapshot.listNodes(Role.JOB), nowMs);
+      throttles = ruleBacklogs.addRefusals(throttles, nowMs);
+    }
     monitor.pollWriters(
         snapshot.listNodes(Role.INGEST), new LoadRequest(isLeader ? throttles : null));
     eventRates.addSample(nowMs, monitor.sumLoads(FlowLoad::eventCount));

@@ -6,7 +6,6 @@ import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
-import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.rule.SloSpec;
@@ -50,12 +49,12 @@ public final class RuleResource {
       KeyAuthenticator authenticator,
       RuleValidator validator,
       FieldReports fieldReports,
-      DeletionIndex deletions) {
+      RuleStore store) {
     this.specType = specType;
     this.authenticator = authenticator;
     this.validator = validator;
     this.fieldReports = fieldReports;
-    store = new RuleStore(cluster.metadata(), deletions);
+    this.store = store;
     statusClient = new RuleStatusClient(cluster);
   }
 
@@ -87,8 +86,13 @@ public final class RuleResource {
   }
 
   private HttpResponse listRules(Environment environment, HttpRequest request) {
+    return store.useRules(environment, stored -> createListing(environment, request, stored));
+  }
+
+  private HttpResponse createListing(
+      Environment environment, HttpRequest request, List<Rule> stored) {
     List<Rule> rules =
-        store.listRules(environment).stream()
+        stored.stream()
             .filter(rule -> isAddressedBy(rule, request))
             .sorted(Comparator.comparing((Rule rule) -> rule.spec().name()).thenComparing(Rule::id))
             .toList();
@@ -132,9 +136,9 @@ public final class RuleResource {
     Rule previous = requireRule(environment, request);
     Rule rule =
         store.replaceRule(
-            environment, previous.id(), parseSpec(environment, previous.dataset(), request));
+            environment, previous, parseSpec(environment, previous.dataset(), request));
     return HttpResponse.ofJson(
-        statusClient.awaitRevision(environment.id(), rule.id(), rule.revision()) ? 200 : 202,
+        statusClient.awaitRevision(environment.id(), rule) ? 200 : 202,
         addWarnings(environment, rule, describeDefinition(rule)));
   }
 
@@ -142,9 +146,7 @@ public final class RuleResource {
     Rule previous = requireRule(environment, request);
     store.deleteRule(environment, previous.id());
     return new HttpResponse(
-        statusClient.awaitRevision(environment.id(), previous.id(), Long.MAX_VALUE) ? 204 : 202,
-        Map.of(),
-        new byte[0]);
+        statusClient.awaitDeletion(environment.id(), previous) ? 204 : 202, Map.of(), new byte[0]);
   }
 
   private static String getRuleId(HttpRequest request) {

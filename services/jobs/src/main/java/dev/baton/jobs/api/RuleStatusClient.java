@@ -3,6 +3,7 @@ package dev.baton.jobs.api;
 import dev.baton.common.Futures;
 import dev.baton.common.Polling;
 import dev.baton.common.UnavailableException;
+import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
@@ -14,6 +15,7 @@ import dev.baton.node.ClusterAccess;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads rule statuses from the first job node that answers. Thread-safe and blocking. */
@@ -38,23 +40,43 @@ final class RuleStatusClient {
   }
 
   /**
-   * Waits until the jobs have no revision of the rule below {@code minRevision}, and returns false
-   * after a timeout.
+   * Waits until the jobs have {@code rule} or a later revision, and returns false after a timeout.
    */
-  boolean awaitRevision(int environmentId, String ruleId, long minRevision) {
+  boolean awaitRevision(int environmentId, Rule rule) {
+    return awaitReply(
+        environmentId,
+        rule,
+        reply ->
+            reply.statuses().values().stream()
+                .anyMatch(status -> status.rule().revision() >= rule.revision()));
+  }
+
+  /** Like {@link #awaitRevision}, until the jobs lack {@code rule} and cannot get it any more. */
+  boolean awaitDeletion(int environmentId, Rule rule) {
+    return awaitReply(
+        environmentId,
+        rule,
+        reply ->
+            reply.statuses().isEmpty()
+                && (reply.groupRevisions() == null
+                    || reply.groupRevisions().getOrDefault(RuleStore.getGroupIndex(rule.id()), 0L)
+                        >= rule.revision()));
+  }
+
+  Map<String, RuleStatus> readStatuses(int environmentId, List<String> ruleIds) {
+    return readReply(environmentId, ruleIds).statuses();
+  }
+
+  private boolean awaitReply(int environmentId, Rule rule, Predicate<RuleStatus.Reply> isApplied) {
     try {
       return Polling.waitUntil(
-          CHANGE_TIMEOUT_MS,
-          () ->
-              findStatus(environmentId, ruleId)
-                  .filter(status -> status.rule().revision() < minRevision)
-                  .isEmpty());
+          CHANGE_TIMEOUT_MS, () -> isApplied.test(readReply(environmentId, List.of(rule.id()))));
     } catch (UnavailableException _) {
       return false;
     }
   }
 
-  Map<String, RuleStatus> readStatuses(int environmentId, List<String> ruleIds) {
+  private RuleStatus.Reply readReply(int environmentId, List<String> ruleIds) {
     String reason = "the cluster has no job node";
     for (String name : listJobNodes()) {
       try {
@@ -63,14 +85,13 @@ final class RuleStatusClient {
                 .getValue(name)
                 .orElseThrow(() -> new UnavailableException("it is not registered"));
         return Futures.awaitResult(
-                cluster
-                    .rpc()
-                    .call(
-                        node.rpcEndpoint(),
-                        RuleStatus.METHOD,
-                        new RuleStatus.Request(environmentId, ruleIds),
-                        TIMEOUT_MS))
-            .statuses();
+            cluster
+                .rpc()
+                .call(
+                    node.rpcEndpoint(),
+                    RuleStatus.METHOD,
+                    new RuleStatus.Request(environmentId, ruleIds),
+                    TIMEOUT_MS));
       } catch (UnavailableException e) {
         reason = name + " does not answer or is catching up";
       }

@@ -3,6 +3,8 @@ package dev.baton.jobs.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
@@ -13,40 +15,68 @@ import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.scan.DatasetFilter;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules in the metadata store, linearizably. Thread-safe and blocking. */
-final class RuleStore {
+public final class RuleStore {
 
   private static final int MAX_RULE_BYTES = 32 << 10;
+
+  /** Several groups must fit one metadata transaction. */
+  private static final int MAX_GROUP_BYTES = 100 << 10;
+
+  private static final int MAX_SMALL_LISTING_BYTES = 128 << 10;
 
   private static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
 
   private final MetadataStore metadata;
+  private final FeatureGate features;
   private final DeletionIndex deletions;
+
+  // A request holds several copies of what it reads: up to 16 MiB for all groups of an environment.
+  private final RuleAdmission listings = new RuleAdmission(2, 4);
+  private final RuleAdmission groupRequests = new RuleAdmission(16, 64);
+
   private final SecureRandom random = new SecureRandom();
 
-  RuleStore(MetadataStore metadata, DeletionIndex deletions) {
+  public RuleStore(MetadataStore metadata, FeatureGate features, DeletionIndex deletions) {
+    this.features = features;
     this.deletions = deletions;
     this.metadata = metadata;
   }
 
   Rule createRule(Environment environment, String dataset, RuleSpec spec) {
+    try (var _ = groupRequests.admitRequest(environment.id())) {
+      return insertRule(environment, dataset, spec, readPriorDeletionMs(environment, dataset));
+    }
+  }
+
+  private Rule insertRule(
+      Environment environment, String dataset, RuleSpec spec, @Nullable Long priorDeletionMs) {
     long firstId = random.nextLong();
     Rule first =
         new Rule(
             HexFormat.of().toHexDigits(firstId),
             computeNextRevision(environment, 0),
             dataset,
-            spec);
+            spec,
+            priorDeletionMs);
+    checkRule(environment, List.of(), first);
     if (tryCreateGroup(environment, first)) {
       return first;
     }
@@ -55,7 +85,10 @@ final class RuleStore {
       String id = HexFormat.of().toHexDigits(firstId + attempt);
       try {
         return requireNonNull(
-            updateRule(environment, id, (_, revision) -> new Rule(id, revision, dataset, spec)));
+            updateRule(
+                environment,
+                id,
+                (_, revision) -> new Rule(id, revision, dataset, spec, priorDeletionMs)));
       } catch (GroupFullException e) {
         if (attempt == RuleGroup.GROUP_COUNT) {
           throw e;
@@ -64,33 +97,50 @@ final class RuleStore {
     }
   }
 
-  Rule replaceRule(Environment environment, String id, RuleSpec spec) {
-    return requireNonNull(
-        updateRule(
-            environment,
-            id,
-            (current, revision) ->
-                new Rule(
-                    id,
-                    revision,
-                    current
-                        .orElseThrow(() -> new ConflictException("rule " + id + " was deleted"))
-                        .dataset(),
-                    spec)));
+  Rule replaceRule(Environment environment, Rule previous, RuleSpec spec) {
+    String id = previous.id();
+    LongFunction<Rule> createRevision =
+        revision -> new Rule(id, revision, previous.dataset(), spec, previous.priorDeletionMs());
+    try (var _ = groupRequests.admitRequest(environment.id())) {
+      checkRule(environment, List.of(previous), createRevision.apply(previous.revision()));
+      return requireNonNull(
+          updateRule(
+              environment,
+              id,
+              (current, revision) -> {
+                if (current.isEmpty()) {
+                  throw new ConflictException("rule " + id + " was deleted");
+                }
+                return createRevision.apply(revision);
+              }));
+    }
   }
 
   void deleteRule(Environment environment, String id) {
-    updateRule(environment, id, (_, _) -> null);
+    try (var _ = groupRequests.admitRequest(environment.id())) {
+      updateRule(environment, id, (_, _) -> null);
+    }
   }
 
   Optional<Rule> findRule(Environment environment, String id) {
-    return ID_FORMAT.matcher(id).matches()
-        ? selectRule(readGroups(environment, IntStream.of(getGroupIndex(id))), id)
-        : Optional.empty();
+    try (var _ = groupRequests.admitRequest(environment.id())) {
+      return ID_FORMAT.matcher(id).matches()
+          ? selectRule(readGroups(environment, IntStream.of(getGroupIndex(id))), id)
+          : Optional.empty();
+    }
   }
 
-  List<Rule> listRules(Environment environment) {
-    return readGroups(environment, IntStream.range(0, RuleGroup.GROUP_COUNT));
+  /**
+   * Passes all rules of {@code environment} to {@code action}, whose result must not retain them.
+   */
+  <T> T useRules(Environment environment, Function<List<Rule>, T> action) {
+    try (RuleAdmission.Slot slot = listings.admitRequest(environment.id())) {
+      List<Rule> rules = readGroups(environment, IntStream.range(0, RuleGroup.GROUP_COUNT));
+      if (Json.toBytes(rules).length <= MAX_SMALL_LISTING_BYTES) {
+        slot.releaseNodeSlot();
+      }
+      return action.apply(rules);
+    }
   }
 
   private interface RuleUpdate {
@@ -111,7 +161,7 @@ final class RuleStore {
    * two.
    */
   private boolean tryCreateGroup(Environment environment, Rule rule) {
-    checkLimits(environment, rule, List.of(), List.of(rule));
+
     int index = getGroupIndex(rule.id());
     try {
       Futures.awaitResult(
@@ -149,7 +199,7 @@ final class RuleStore {
                   rules.removeIf(rule -> rule.id().equals(id));
                   if (replacement != null) {
                     rules.add(replacement);
-                    checkLimits(environment, replacement, previous, rules);
+                    checkGroup(environment, replacement, previous, rules);
                   }
                   return createGroup(environment, index, revision, rules);
                 }));
@@ -165,14 +215,68 @@ final class RuleStore {
     return RuleGroup.computeNextRevision(lowerBound, System.currentTimeMillis());
   }
 
-  private static void checkLimits(
-      Environment environment, Rule rule, List<Rule> previous, List<Rule> next) {
-    int byteCount = Json.toBytes(rule).length;
+  private @Nullable Long readPriorDeletionMs(Environment environment, String dataset) {
+    if (!features.isEnabled(Feature.RULE_ORDER)) {
+      return null;
+    }
+    String key =
+        new Deletion(
+                environment.id(),
+                environment.name(),
+                DatasetFilter.foldName(dataset),
+                Map.of(),
+                0,
+                null)
+            .key();
+    return Futures.awaitResult(metadata.readEntry(Tables.DELETIONS, key))
+        .map(deletion -> deletion.value().requestTimeMs())
+        .orElse(0L);
+  }
+
+  /**
+   * Checks {@code rule} alone, and the total with it. {@code replaced} has its previous revision,
+   * if any.
+   */
+  private void checkRule(Environment environment, List<Rule> replaced, Rule rule) {
+    int byteCount =
+        Json.toBytes(new Rule(rule.id(), rule.revision(), rule.dataset(), rule.spec())).length;
     if (byteCount > MAX_RULE_BYTES) {
       throw new InvalidInputException(
           "the rule has %d bytes; the limit is %d".formatted(byteCount, MAX_RULE_BYTES));
     }
-    Optional<RuleLimit> exceeded = RuleLimit.findExceeded(previous, next);
+    refuseIfExceeded(
+        environment, RuleLimit.findExceeded(replaced, List.of(rule), RuleGroup.GROUP_COUNT));
+    boolean raisesCost =
+        RuleLimit.findExceeded(replaced, List.of(rule), Integer.MAX_VALUE).isPresent();
+    if (replaced.isEmpty() ? !RuleLimit.isNegligible(rule) : raisesCost) {
+      refuseIfExceeded(
+          environment,
+          useRules(
+              environment,
+              rules ->
+                  RuleLimit.findExceeded(
+                      rules,
+                      Stream.concat(
+                              rules.stream().filter(other -> !other.id().equals(rule.id())),
+                              Stream.of(rule))
+                          .toList(),
+                      1)));
+    }
+  }
+
+  private static void checkGroup(
+      Environment environment, Rule rule, List<Rule> previous, List<Rule> next) {
+    if (selectRule(previous, rule.id()).isEmpty()) {
+      refuseIfExceeded(environment, RuleLimit.findExceeded(previous, next, RuleGroup.GROUP_COUNT));
+    } else if (Json.toBytes(next).length
+        > Math.max(MAX_GROUP_BYTES, Json.toBytes(previous).length)) {
+      throw new InvalidInputException(
+          "rule %s and those stored with it would exceed %d bytes; create it as a new rule instead"
+              .formatted(rule.id(), MAX_GROUP_BYTES));
+    }
+  }
+
+  private static void refuseIfExceeded(Environment environment, Optional<RuleLimit> exceeded) {
     if (exceeded.isPresent()) {
       throw new GroupFullException(environment, exceeded.get());
     }
@@ -192,7 +296,7 @@ final class RuleStore {
     return rules.stream().filter(rule -> rule.id().equals(id)).findFirst();
   }
 
-  private static int getGroupIndex(String id) {
+  static int getGroupIndex(String id) {
     return Math.floorMod(HexFormat.fromHexDigitsToLong(id), RuleGroup.GROUP_COUNT);
   }
 

@@ -53,6 +53,12 @@ public record RuleValidator(
     if (measurement.streamFilters().anyMatch(filter -> filter.type() != null)) {
       features.requireFeature(Feature.VALUE_TYPES, "a filter with a type");
     }
+    // Earlier releases drop the type of such a filter.
+    if (measurement
+        .streamFilters()
+        .anyMatch(filter -> filter.type() != null && filter.value() == null)) {
+      features.requireFeature(Feature.ALERT_HISTORY, "an existence test with a type");
+    }
     spec.listAlerts()
         .forEach(alert ->
             alert.recipients().forEach(recipient -> addressGuard.checkTarget(recipient.target())));

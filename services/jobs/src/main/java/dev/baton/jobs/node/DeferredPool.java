@@ -9,6 +9,7 @@ import dev.baton.jobs.worker.CheckedRows;
 import dev.baton.jobs.worker.DeferredWorker;
 import dev.baton.jobs.worker.DeltaAccumulator;
 import dev.baton.jobs.worker.ResultBudget;
+import dev.baton.metadata.registry.ConsumerProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ final class DeferredPool {
 
   private final JobContext context;
   private final StateFollower follower;
+  private final ConsumerProgress registered;
   private final Deque<EventLoop> idleLoops;
   private final BacklogLimiter limiter;
 
@@ -53,7 +55,8 @@ final class DeferredPool {
   /** The environments that have ranges, the least recently served first. */
   private final Set<Integer> environmentIds = new LinkedHashSet<>();
 
-  DeferredPool(JobContext context, StateFollower follower) {
+  DeferredPool(JobContext context, StateFollower follower, ConsumerProgress registered) {
+    this.registered = registered;
     this.context = context;
     this.follower = follower;
     idleLoops = new ArrayDeque<>(context.deferredLoops());
@@ -86,6 +89,10 @@ final class DeferredPool {
     workers.forEach(worker -> worker.isCancelled().set(true));
   }
 
+  List<DeferredRange.Key> listExcessiveBacklogs() {
+    return streamOwnRanges().map(DeferredRange::key).filter(limiter::isExcessive).toList();
+  }
+
   /** Returns the age of the oldest deferred event. */
   long getLagMs() {
     return streamOwnRanges().mapToLong(this::getLagMs).max().orElse(0);
@@ -95,12 +102,15 @@ final class DeferredPool {
     return streamOwnRanges()
         .filter(range -> getLagMs(range) > MAX_NORMAL_LAG_MS)
         .map(range ->
-            "the rules of environment \"%s\" are %d s behind on partition %d, whose log is retained for them: %s"
+            "the rules of environment \"%s\" are %d s behind on partition %d, whose log is retained for them: %s%s"
                 .formatted(
                     follower.state().rules().getEnvironmentName(range.key().environmentId()),
                     getLagMs(range) / 1000,
                     range.key().partition(),
-                    failures.getOrDefault(range.key(), "they cost too much for its traffic")));
+                    failures.getOrDefault(range.key(), "they cost too much for its traffic"),
+                    limiter.isExcessive(range.key())
+                        ? "; its events are refused until they catch up, or until it deletes those rules"
+                        : ""));
   }
 
   private long getLagMs(DeferredRange range) {
@@ -160,6 +170,7 @@ final class DeferredPool {
         DeferredWorker.countRanges(
                 workerLoop,
                 context.log(),
+                context.createGapPolicy(registered, key.partition()),
                 List.copyOf(follower.state().progress().getRanges(key)),
                 accumulator,
                 worker.isCancelled()::get)

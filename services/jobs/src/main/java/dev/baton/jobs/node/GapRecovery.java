@@ -1,10 +1,12 @@
 package dev.baton.jobs.node;
 
+import dev.baton.common.Feature;
 import dev.baton.jobs.state.JobCodec;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
 import dev.baton.node.JobStateSequences;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Logs the snapshot from which all nodes continue after an operator abandoned a part of the system
- * partition. Several nodes may do so, and the first snapshot counts, so a node waits for a peer
- * with a more recent state. Confined to the node's loop.
+ * partition. Several nodes may do so, and the first snapshot counts, so a node waits for each peer
+ * that has a more recent state or does not answer. Confined to the node's loop.
  */
 final class GapRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(GapRecovery.class);
@@ -22,17 +24,10 @@ final class GapRecovery {
   /** How long a node without a copy of the state waits for one that has a copy. */
   private static final long EMPTY_STATE_DELAY_MS = 15_000;
 
-  /** How long a node waits for a peer that reports a more recent state, but does not log it. */
-  private static final long PEER_TIMEOUT_MS = 60_000;
-
-  /** How long it waits for a silent peer. An earlier release logs an empty state after 15 s. */
-  private static final long ANSWER_TIMEOUT_MS = 10_000;
-
   private final JobContext context;
   private byte @Nullable [] survivingState;
   private long survivingSequence;
-  private long gapFoundMs;
-  private boolean hasMoreRecentPeer;
+  private volatile boolean isWaitingForPeer;
   private OptionalLong nextAttemptMs = OptionalLong.empty();
 
   GapRecovery(JobContext context) {
@@ -52,8 +47,17 @@ final class GapRecovery {
     return survivingSequence;
   }
 
+  /** Callable from any thread. */
+  Optional<String> findProblem() {
+    return isWaitingForPeer
+        ? Optional.of(
+            "the system partition has a gap, and the rules wait for a job node that may have a more recent state; start every job node, or stop a lost one and run baton node remove NAME")
+        : Optional.empty();
+  }
+
   void runDueSteps(StateFollower follower) {
     if (follower.isRecovered()) {
+      isWaitingForPeer = false;
       survivingState = null;
       survivingSequence = 0;
       nextAttemptMs = OptionalLong.empty();
@@ -64,8 +68,6 @@ final class GapRecovery {
     long nowMs = context.loop().monotonicMs();
     if (nextAttemptMs.isEmpty()) {
       nextAttemptMs = OptionalLong.of(nowMs + (survivingState == null ? EMPTY_STATE_DELAY_MS : 0));
-      gapFoundMs = nowMs;
-      hasMoreRecentPeer = false;
     }
     if (nowMs >= nextAttemptMs.orElseThrow()) {
       nextAttemptMs = OptionalLong.of(nowMs + RETRY_INTERVAL_MS);
@@ -81,10 +83,11 @@ final class GapRecovery {
     if (gapEnd.isEmpty()) {
       return;
     }
-    hasMoreRecentPeer |= peerSequences.stream().anyMatch(sequence -> sequence > survivingSequence);
-    long waitedMs = context.loop().monotonicMs() - gapFoundMs;
-    if ((hasMoreRecentPeer && waitedMs < PEER_TIMEOUT_MS)
-        || (peerSequences.contains(JobStateSequences.NO_ANSWER) && waitedMs < ANSWER_TIMEOUT_MS)) {
+    isWaitingForPeer =
+        peerSequences.stream()
+            .anyMatch(sequence ->
+                sequence > survivingSequence || sequence == JobStateSequences.NO_ANSWER);
+    if (isWaitingForPeer) {
       LOG.warn("The system partition has a gap; waiting for a more recent job state");
       return;
     }
@@ -92,7 +95,13 @@ final class GapRecovery {
         "The system partition has a gap; logging {}",
         survivingState == null ? "an empty job state" : "this node's job state");
     byte[] state =
-        survivingState == null ? JobCodec.encodeSnapshot(JobState.Snapshot.EMPTY) : survivingState;
+        survivingState == null ? JobCodec.encodeSnapshot(createEmptyState()) : survivingState;
     context.appendRecord(new JobRecord.Snapshot(gapEnd.orElseThrow(), state), follower);
+  }
+
+  private JobState.Snapshot createEmptyState() {
+    return context.features().isEnabled(Feature.ALERT_HISTORY)
+        ? JobState.Snapshot.createAfterLoss(context.loop().wallClockMs())
+        : JobState.Snapshot.EMPTY;
   }
 }

@@ -1,17 +1,21 @@
 package dev.baton.jobs.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.EventLoop;
 import dev.baton.common.FeatureGate;
 import dev.baton.jobs.delivery.NotificationSender;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.JobCodec;
 import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.worker.GapPolicy;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.PartitionedLog;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Placement;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -53,6 +57,11 @@ public record JobContext(
     NotificationSender sender,
     MeterRegistry meters) {
   private static final long APPEND_TIMEOUT_MS = 5_000;
+
+  GapPolicy createGapPolicy(ConsumerProgress registered, int partition) {
+    return new GapPolicy(
+        requireNonNull(registered.partitions().get(partition)).checkpoint(), features);
+  }
 
   int systemPartition() {
     return settings.partitionCount();

@@ -7,8 +7,11 @@ import dev.baton.common.Feature;
 import dev.baton.common.RepeatedStep;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
+import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.state.DeferredRange;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
+import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.jobs.worker.PartitionWorker;
 import dev.baton.log.LogMismatchException;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +44,7 @@ public final class JobNode implements Service {
   private static final long POLL_INTERVAL_MS = 100;
   private static final long CHECK_INTERVAL_MS = 1_000;
   private static final int MAX_CONDITION_COUNT = 20;
-  private static final int GAP_REPORT_SECONDS = 300;
+
   private static final long RECOVERY_DELAY_MS = 1_000;
   private static final long MAX_STALENESS_MS = 10_000;
 
@@ -59,7 +63,9 @@ public final class JobNode implements Service {
   private volatile List<PartitionWorker> workers = List.of();
   private volatile long freshAsOfMs = ReadResult.NEVER_FRESH;
   private volatile List<NodeCondition> conditions = List.of();
+  private volatile List<DeferredRange.Key> excessiveBacklogs = List.of();
   private volatile long deferredLagMs;
+  private volatile long metadataCurrentMs;
   private volatile boolean isCatchingUp;
   private volatile String lastFailure = "";
 
@@ -69,6 +75,7 @@ public final class JobNode implements Service {
     registrations = new JobRegistrations(context.metadata(), context.settings());
     gapRecovery = new GapRecovery(context);
     clock = new JobClock(context);
+    metadataCurrentMs = loop.monotonicMs();
     loop.execute(this::startSession);
   }
 
@@ -104,7 +111,34 @@ public final class JobNode implements Service {
                         : status.withoutDetail())
                 .ifPresent(status -> statuses.put(id, status));
           }
-          return new RuleStatus.Reply(statuses);
+          return new RuleStatus.Reply(
+              statuses,
+              context.features().isEnabled(Feature.RULE_ORDER)
+                  ? session
+                      .follower
+                      .state()
+                      .rules()
+                      .streamGroups(request.environmentId())
+                      .collect(Collectors.toMap(RuleGroup::index, RuleGroup::revision))
+                  : null);
+        },
+        loop);
+  }
+
+  /**
+   * Fails as unavailable if sending {@code notification} now could reorder its channel, as after a
+   * pause of this node.
+   */
+  public CompletableFuture<Void> requirePending(Notification notification) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (session == null
+              || isStale()
+              || !(session.follower.state().rules().outbox().isNext(notification)
+                  || session.follower.state().rules().isCurrent(notification))) {
+            throw new UnavailableException(
+                "notification " + notification.id() + " is not pending on this node");
+          }
         },
         loop);
   }
@@ -122,6 +156,13 @@ public final class JobNode implements Service {
 
   /** Returns the reasons why the node is not ready. */
   public List<String> listProblems() {
+    Optional<String> gapProblem = gapRecovery.findProblem();
+    if (gapProblem.isPresent()) {
+      return List.of(gapProblem.get());
+    }
+    if (loop.monotonicMs() - metadataCurrentMs > MAX_STALENESS_MS && !isStale()) {
+      return List.of("it gets no changes of rules from the controllers");
+    }
     return isStale() || isCatchingUp
         ? List.of(
             "the job state has not caught up with the system partition"
@@ -132,6 +173,11 @@ public final class JobNode implements Service {
   /** Returns the faults of single partitions and environments, which leave the node ready. */
   public List<NodeCondition> listConditions() {
     return conditions;
+  }
+
+  /** Returns the backlogs whose environments must send no more events. */
+  public List<DeferredRange.Key> listExcessiveBacklogs() {
+    return excessiveBacklogs;
   }
 
   /** Returns the age of the oldest event of this node's partitions whose counting is deferred. */
@@ -217,6 +263,7 @@ public final class JobNode implements Service {
     }
     session = null;
     conditions = List.of();
+    excessiveBacklogs = List.of();
     freshAsOfMs = ReadResult.NEVER_FRESH;
   }
 
@@ -237,7 +284,7 @@ public final class JobNode implements Service {
       cursor =
           context.log().openCursor(context.systemPartition(), follower.progress().checkpoint());
       pool = new WorkerPool(context, follower, clock, registered);
-      deferredPool = new DeferredPool(context, follower);
+      deferredPool = new DeferredPool(context, follower, registered);
       evaluationPool = new EvaluationPool(context, follower);
       coordinator = new Coordinator(context, follower, clock, registrations);
     }
@@ -266,6 +313,9 @@ public final class JobNode implements Service {
 
     void runDueSteps() {
       if (equals(session)) {
+        if (context.metadata().areCachesCurrent()) {
+          metadataCurrentMs = loop.monotonicMs();
+        }
         clock.runDueSteps();
         if (follower.isRecovered()) {
           pool.runDueSteps();
@@ -310,33 +360,25 @@ public final class JobNode implements Service {
                   "alerts of environment \""
                       + name
                       + "\" are suspended for lack of memory; raise heap_mb of the job nodes, or delete rules");
-      Stream<String> gaps =
-          follower
-              .state()
-              .rules()
-              .listEnvironmentsWithGap(follower.state().getNowSecond() - GAP_REPORT_SECONDS)
-              .stream()
-              .map(name ->
-                  "the rules of environment \""
-                      + name
-                      + "\" skipped events because they could not keep up; simplify them, or add job nodes");
+
       conditions =
           Stream.of(
                   clock.describeFaults(follower),
                   pool.describeFaults(),
                   coordinator.describeFaults(),
                   suspensions,
-                  gaps,
                   deferredPool.describeFaults())
               .flatMap(messages -> messages.limit(MAX_CONDITION_COUNT))
               .map(message -> new NodeCondition(NodeCondition.Kind.DEGRADED, message))
               .toList();
       deferredLagMs = deferredPool.getLagMs();
+      excessiveBacklogs = deferredPool.listExcessiveBacklogs();
       return CompletableFuture.completedFuture(null);
     }
 
     void handleReadFailure(Throwable failure) {
       if (equals(session)) {
+        gapRecovery.saveState(follower);
         restartSession(failure);
       }
     }

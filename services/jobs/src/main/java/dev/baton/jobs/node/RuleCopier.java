@@ -10,16 +10,14 @@ import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
-import dev.baton.jobs.state.RuleCosts;
 import dev.baton.jobs.state.RuleSet;
-import dev.baton.jobs.state.StateMemory;
 import dev.baton.metadata.Change;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -131,7 +129,15 @@ final class RuleCopier {
         changes.isEmpty()
             ? CompletableFuture.completedFuture(null)
             : context.metadata().commit(changes);
-    return committed.thenRunAsync(() -> keys.forEach(obsoleteKeys::remove), context.loop());
+    // The cache may get the purged groups before the commit's reply arrives.
+    keys.forEach(obsoleteKeys::remove);
+    return committed.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure != null) {
+            changedKeys.addAll(keys);
+          }
+        },
+        context.loop());
   }
 
   private Change planPurge(Versioned<RuleGroup> entry) {
@@ -168,15 +174,12 @@ final class RuleCopier {
         : context.appendRecord(new JobRecord.RuleChanges(groups), follower);
   }
 
-  /**
-   * Returns the changed groups whose memory can be reserved. An environment may hold four times
-   * what stays free, so a small one is admitted after large ones are refused.
-   */
+  /** Returns the changed groups whose memory can be reserved. */
   private List<RuleGroup> selectGroups() {
-    StateMemory memory = follower.state().rules().getMemory();
-    long freeBytes = context.limits().stateBytes() / 2 - memory.sumReservedBytes();
+    RuleReservations reservations =
+        new RuleReservations(follower.state().rules(), context.limits().stateBytes() / 2);
     long recordBytes = 0;
-    Map<Integer, Long> bytesByEnvironmentId = new HashMap<>();
+
     List<RuleGroup> groups = new ArrayList<>();
     Iterator<String> keys = changedKeys.iterator();
     while (keys.hasNext()
@@ -185,31 +188,24 @@ final class RuleCopier {
       String key = keys.next();
       refusedNamesByKey.remove(key);
       RuleGroup group = context.ruleGroups().getValue(key).orElse(null);
-      if (group != null
-          && (deletions.isEnvironmentDeleted(group.environmentId())
-              || deletions.listRetainedRules(group).size() < group.rules().size())) {
+      boolean isObsolete =
+          group != null
+              && (deletions.isEnvironmentDeleted(group.environmentId())
+                  || deletions.listRetainedRules(group).size() < group.rules().size());
+      if (isObsolete) {
         obsoleteKeys.add(key);
       }
-      if (group == null
-          || obsoleteKeys.contains(key)
-          || follower.state().rules().hasRevision(group)) {
+      if (group == null || isObsolete || follower.state().rules().hasRevision(group)) {
         keys.remove();
         continue;
       }
-      long groupBytes = group.rules().stream().mapToLong(RuleCosts::estimateReservedBytes).sum();
-      long growthBytes = groupBytes - memory.getReservedBytes(group.environmentId(), group.index());
-      long environmentBytes =
-          growthBytes
-              + bytesByEnvironmentId.computeIfAbsent(
-                  group.environmentId(), memory::getReservedBytes);
-      if (growthBytes > 0 && environmentBytes > 4 * (freeBytes - growthBytes)) {
+      Optional<RuleGroup> admitted = reservations.admitGroup(group);
+      if (admitted.isEmpty()) {
         refusedNamesByKey.put(key, group.environmentName());
         keys.remove();
       } else {
-        groups.add(group);
-        bytesByEnvironmentId.put(group.environmentId(), environmentBytes);
-        freeBytes -= growthBytes;
-        recordBytes += groupBytes;
+        groups.add(admitted.get());
+        recordBytes += RuleReservations.sumBytes(admitted.get().rules());
       }
     }
     return groups;

@@ -135,6 +135,7 @@ final class WorkerPool {
         partition,
         thread.loop(),
         context.log(),
+        context.createGapPolicy(registered, partition),
         new BatchCounter(
             follower.state().rules().plans(), thread, budget, context.limits().batchTimeoutNs()),
         new SplittableRandom(context.random().nextLong()));

@@ -13,8 +13,16 @@ public record RuleDeletion(int environmentId, @Nullable String dataset, long req
     return dataset == null || dataset.equals(DatasetFilter.foldName(name));
   }
 
-  /** A dataset's name may be used again. Its new rules have revisions above the request's time. */
+  /**
+   * A dataset's name may be used again. Its new rules name this deletion, or else have revisions
+   * above the request's time.
+   */
   public boolean coversRule(Rule rule) {
-    return dataset == null || (coversDataset(rule.dataset()) && rule.revision() <= requestTimeMs);
+    Long priorDeletionMs = rule.priorDeletionMs();
+    boolean isEarlier =
+        priorDeletionMs == null
+            ? rule.revision() <= requestTimeMs
+            : priorDeletionMs < requestTimeMs;
+    return dataset == null || (coversDataset(rule.dataset()) && isEarlier);
   }
 }

@@ -45,7 +45,7 @@ final class RuleFields {
     return Specifications.copyList(filters, field, Filter.MAX_FILTER_COUNT).stream()
         .map(filter ->
             filter.op() == FilterOperator.EXISTS || filter.op() == FilterOperator.DOES_NOT_EXIST
-                ? new Filter(filter.column(), filter.op(), null)
+                ? new Filter(filter.column(), filter.op(), null, null, filter.type())
                 : filter)
         .toList();
   }

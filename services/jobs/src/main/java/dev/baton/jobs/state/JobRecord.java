@@ -94,7 +94,8 @@ public sealed interface JobRecord {
   record Partitions(int environmentId, List<Integer> partitions) implements JobRecord {}
 
   /**
-   * Drops the deferred events of {@code key} below {@code endSequence} uncounted. Needs version 3.
+   * Drops the deferred events of {@code key} below {@code endSequence} uncounted. Only the release
+   * of feature level 3 logs it.
    */
   record Gap(DeferredRange.Key key, long endSequence) implements JobRecord {}
 }

@@ -146,10 +146,6 @@ public final class JobState {
     return version;
   }
 
-  public boolean permitsGaps() {
-    return version >= 3;
-  }
-
   /** Returns whether logging {@code deletion} would change the state. */
   public boolean isAffectedBy(RuleDeletion deletion) {
     EnvironmentState environment = rules.environments().get(deletion.environmentId());

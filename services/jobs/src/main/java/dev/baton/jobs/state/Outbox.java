@@ -108,6 +108,12 @@ public final class Outbox {
     }
   }
 
+  /** Returns whether {@code notification} is the oldest of its channel. */
+  public boolean isNext(Notification notification) {
+    Deque<Entry> queue = channels.get(getChannel(notification));
+    return queue != null && queue.getFirst().notification().id().equals(notification.id());
+  }
+
   /** Returns a view of the names of the environments that have notifications. */
   public Set<String> environments() {
     return Collections.unmodifiableSet(backlogsByEnvironment.keySet());

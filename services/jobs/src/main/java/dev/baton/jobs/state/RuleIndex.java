@@ -10,15 +10,14 @@ import java.util.function.Consumer;
 
 /**
  * The rules of all environments by measurement number, with the totals and subsets that a job node
- * checks every second. They stay correct only if every change of a rule's windows, alerts or gap
- * goes through {@link #updateRule}. Part of the {@link JobState}.
+ * checks every second. They stay correct only if every change of a rule's windows or alerts goes
+ * through {@link #updateRule}. Part of the {@link JobState}.
  */
 final class RuleIndex {
   private final Map<Long, RuleState> rulesByNumber = new HashMap<>();
 
-  // Both may still have rules for which the condition has expired.
+  /** May still have rules whose suspension has ended. */
   private final Set<RuleState> suspendedRules = new LinkedHashSet<>();
-  private final Set<RuleState> rulesWithGap = new LinkedHashSet<>();
 
   private long reservedBytes;
   private long windowBytes;
@@ -46,7 +45,6 @@ final class RuleIndex {
     reservedBytes -= rule.reservedBytes();
     windowBytes -= rule.estimateWindowBytes();
     suspendedRules.remove(rule);
-    rulesWithGap.remove(rule);
   }
 
   void updateRule(RuleState rule, long nowSecond, Consumer<RuleState> change) {
@@ -61,19 +59,10 @@ final class RuleIndex {
     return listEnvironmentNames(suspendedRules);
   }
 
-  /** {@code minSecond} must not decrease between calls. */
-  List<String> listEnvironmentsWithGap(long minSecond) {
-    rulesWithGap.removeIf(rule -> !rule.hasGapSince(minSecond));
-    return listEnvironmentNames(rulesWithGap);
-  }
-
   private void indexState(RuleState rule, long nowSecond) {
     windowBytes += rule.estimateWindowBytes();
     if (rule.isSuspended(nowSecond)) {
       suspendedRules.add(rule);
-    }
-    if (rule.gapSecond() != null) {
-      rulesWithGap.add(rule);
     }
   }
 

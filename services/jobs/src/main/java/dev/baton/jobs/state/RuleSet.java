@@ -108,11 +108,6 @@ public final class RuleSet {
     return environment != null && environment.getRevision(group.index()) >= group.revision();
   }
 
-  /** Returns the names of the environments whose rules skipped events since {@code minSecond}. */
-  public List<String> listEnvironmentsWithGap(long minSecond) {
-    return index.listEnvironmentsWithGap(minSecond);
-  }
-
   /** Returns the names of the environments that have a suspended rule. */
   public List<String> listSuspendedEnvironments(long nowSecond) {
     return index.listSuspendedEnvironments(nowSecond);

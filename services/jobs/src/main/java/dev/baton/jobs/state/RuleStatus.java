@@ -60,8 +60,13 @@ public record RuleStatus(
   /** Asks for some rules of one environment. */
   public record Request(int environmentId, List<String> ruleIds) {}
 
-  /** The statuses by rule ID, of those rules that have reached the jobs. */
-  public record Reply(Map<String, RuleStatus> statuses) {}
+  /**
+   * The statuses by rule ID, of those rules that have reached the jobs.
+   *
+   * @param groupRevisions by index of the environment's groups. Needs {@code Feature.RULE_ORDER}.
+   */
+  public record Reply(
+      Map<String, RuleStatus> statuses, @Nullable Map<Integer, Long> groupRevisions) {}
 
   /** Returns the status of a rule that has not reached the jobs. */
   public static RuleStatus createPending(Rule rule) {

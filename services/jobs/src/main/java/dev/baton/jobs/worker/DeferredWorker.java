@@ -5,6 +5,7 @@ import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.jobs.state.DeferredRange;
 import dev.baton.jobs.state.JobRecord;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
@@ -31,14 +32,19 @@ public final class DeferredWorker {
   private final Deque<DeferredRange> ranges;
   private final DeltaAccumulator accumulator;
   private final BooleanSupplier isCancelled;
-  private final PartitionCursor cursor;
+  private final PartitionedLog log;
+  private final GapPolicy gapPolicy;
   private final CompletableFuture<JobRecord> result = new CompletableFuture<>();
   private final long endSequence;
   private final long startMs;
+  private PartitionCursor cursor;
+  private Checkpoint checkpoint;
+  private boolean hasGap;
 
   private DeferredWorker(
       EventLoop loop,
       PartitionedLog log,
+      GapPolicy gapPolicy,
       List<DeferredRange> ranges,
       DeltaAccumulator accumulator,
       BooleanSupplier isCancelled) {
@@ -48,7 +54,10 @@ public final class DeferredWorker {
     this.accumulator = accumulator;
     oldest = ranges.getFirst();
     endSequence = ranges.getLast().endSequence();
-    cursor = log.openCursor(oldest.key().partition(), oldest.start().checkpoint());
+    this.log = log;
+    this.gapPolicy = gapPolicy;
+    checkpoint = oldest.start().checkpoint();
+    cursor = log.openCursor(oldest.key().partition(), checkpoint);
     startMs = loop.monotonicMs();
   }
 
@@ -59,10 +68,12 @@ public final class DeferredWorker {
   public static CompletableFuture<JobRecord> countRanges(
       EventLoop loop,
       PartitionedLog log,
+      GapPolicy gapPolicy,
       List<DeferredRange> ranges,
       DeltaAccumulator accumulator,
       BooleanSupplier isCancelled) {
-    DeferredWorker worker = new DeferredWorker(loop, log, ranges, accumulator, isCancelled);
+    DeferredWorker worker =
+        new DeferredWorker(loop, log, gapPolicy, ranges, accumulator, isCancelled);
     loop.execute(worker::readNext);
     return worker.result.whenComplete((_, _) -> worker.cursor.close());
   }
@@ -87,7 +98,22 @@ public final class DeferredWorker {
             result.completeExceptionally(e);
           }
         },
-        result::completeExceptionally);
+        failure -> {
+          timeout.cancel();
+          handleReadFailure(failure);
+        });
+  }
+
+  private void handleReadFailure(Throwable failure) {
+    if (result.isDone() || !gapPolicy.isTrimmed(checkpoint, failure)) {
+      result.completeExceptionally(failure);
+      return;
+    }
+    checkpoint = gapPolicy.registered();
+    hasGap |= oldest.firstSequence() < checkpoint.sequence();
+    cursor.close();
+    cursor = log.openCursor(oldest.key().partition(), checkpoint);
+    readNext();
   }
 
   private void checkCancellation() {
@@ -98,6 +124,8 @@ public final class DeferredWorker {
 
   private void applyRead(ReadResult read) {
     checkCancellation();
+    checkpoint = read.checkpoint();
+    hasGap |= read.gap() != null;
     for (LoggedBatch logged : read.batches()) {
       while (!ranges.isEmpty() && ranges.getFirst().endSequence() <= logged.firstSequence()) {
         ranges.removeFirst();
@@ -123,6 +151,10 @@ public final class DeferredWorker {
   private void completeAt(long sequence) {
     result.complete(
         new JobRecord.DeferredCommit(
-            oldest.key(), oldest.firstSequence(), sequence, accumulator.drainDeltas(), false));
+            oldest.key(),
+            oldest.firstSequence(),
+            sequence,
+            accumulator.drainDeltas(),
+            hasGap && gapPolicy.permitsReport()));
   }
 }

@@ -46,6 +46,7 @@ public final class PartitionWorker implements Service {
   private final int partition;
   private final EventLoop loop;
   private final PartitionedLog log;
+  private final GapPolicy gapPolicy;
   private final BatchCounter counter;
   private final RandomGenerator random;
 
@@ -59,6 +60,7 @@ public final class PartitionWorker implements Service {
   private CountedPrefix base = CountedPrefix.createEmpty(Checkpoint.START);
 
   private Checkpoint checkpoint = Checkpoint.START;
+  private boolean hasGap;
   private @Nullable PartitionCursor cursor;
   private @Nullable Outstanding outstanding;
 
@@ -71,11 +73,13 @@ public final class PartitionWorker implements Service {
       int partition,
       EventLoop loop,
       PartitionedLog log,
+      GapPolicy gapPolicy,
       BatchCounter counter,
       RandomGenerator random) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;
+    this.gapPolicy = gapPolicy;
     this.counter = counter;
     this.random = random;
     startMs = loop.monotonicMs();
@@ -161,7 +165,8 @@ public final class PartitionWorker implements Service {
             horizon,
             counter.accumulator().drainDeltas(),
             counter.drainDeferredSequences(),
-            false);
+            hasGap && gapPolicy.permitsReport());
+    hasGap = false;
     boundaries.clear();
     base = new CountedPrefix(commit.id(), commit.end(), horizon);
     outstanding = new Outstanding(commit, freshAsOfMs);
@@ -171,6 +176,7 @@ public final class PartitionWorker implements Service {
   private void rewindTo(CountedPrefix prefix) {
     counter.clear();
     boundaries.clear();
+    hasGap = false;
     outstanding = null;
     base = prefix;
     checkpoint = prefix.progress().checkpoint();
@@ -204,9 +210,24 @@ public final class PartitionWorker implements Service {
         },
         cause -> {
           if (source.equals(cursor)) {
-            stopReading(cause);
+            handleReadFailure(cause);
           }
         });
+  }
+
+  private void handleReadFailure(Throwable cause) {
+    if (gapPolicy.isTrimmed(checkpoint, cause)) {
+      LOG.warn(
+          "The jobs skip from {} to {} in partition {}, which was trimmed",
+          checkpoint,
+          gapPolicy.registered(),
+          partition);
+      hasGap |= checkpoint.sequence() < gapPolicy.registered().sequence();
+      checkpoint = gapPolicy.registered();
+      reopenCursor();
+    } else {
+      stopReading(cause);
+    }
   }
 
   /** Without a cursor, the next commit is replaced by a rewind. */
@@ -217,6 +238,7 @@ public final class PartitionWorker implements Service {
 
   private void applyRead(PartitionCursor source, ReadResult result) {
     if (result.gap() != null) {
+      hasGap = true;
       LOG.warn(
           "Sequences {} of partition {} were abandoned, and are not counted",
           result.gap(),

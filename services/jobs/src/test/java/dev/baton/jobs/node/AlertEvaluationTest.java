@@ -16,7 +16,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What rules count, and when they fire, in virtual time. */
 class AlertEvaluationTest {
@@ -204,6 +207,24 @@ class AlertEvaluationTest {
     simulation.advanceTime(10_000);
     assertThat(readStatus().eventCount()).isEqualTo(2);
     assertThat(cluster.listNotifications("rule")).startsWith(FIRING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"!=, 1", "exists, 0", "does-not-exist, 1"})
+  void filtersKeepTheirType(String operator, long expectedCount) {
+    List<String> filters =
+        IntStream.range(200, 208)
+            .mapToObj(value ->
+                "{\"column\": \"status\", \"op\": \"%s\", \"value\": %d, \"type\": \"string\"}"
+                    .formatted(operator, value))
+            .toList();
+    cluster.putRule(
+        "rule", TriggerSpec.class, TestRules.formatTrigger("\"filters\": " + filters, ">", 0));
+    cluster.waitUntilActive("rule");
+    cluster.sendEvents(0, 1, 200);
+    simulation.advanceTime(5_000);
+
+    assertThat(readStatus().eventCount()).isEqualTo(expectedCount);
   }
 
   private void putTrigger(String calculation, String operator, int threshold, int rangeSeconds) {

@@ -3,6 +3,7 @@ package dev.baton.jobs.node;
 import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.Checkpoint;
@@ -84,6 +85,79 @@ class GapRecoveryTest {
     recovery.saveState(new StateFollower(new PartitionProgress(end, List.of())));
 
     assertThat(recovery.getSurvivingSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void removingADeadNodeEndsTheWait() {
+    cluster.abandonLog();
+    cluster.getProcess("job-2").crash();
+    cluster.assignPartition(1, "job-1");
+    simulation.advanceTime(100_000);
+    assertThat(cluster.isReady("job-1")).isFalse();
+
+    cluster.removedNodes.add("job-2");
+    simulation.advanceTime(20_000);
+    assertIncomplete();
+  }
+
+  @Test
+  void lossOfEveryStateIsAGap() {
+    cluster.abandonLog();
+    NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(40_000);
+    assertIncomplete();
+  }
+
+  @Test
+  void lostEventsAreAGap() {
+    cluster.getProcess("job-2").crash();
+    cluster.sendEvents(1, 5, 200);
+    cluster.abandonPartition(1);
+    cluster.restartNode("job-2");
+    simulation.advanceTime(10_000);
+
+    assertCount("job-1", 10);
+    assertIncomplete();
+  }
+
+  @Test
+  void aStateThatIsOlderThanTheTrimmedLogContinuesWithAGap() {
+    cluster.assignPartition(0, "job-3");
+    cluster.nodesWithoutLog.add("job-1");
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(1, 5, 200);
+    simulation.advanceTime(10_000);
+    cluster.abandonPartition(SimulatedJobCluster.SYSTEM_PARTITION);
+    cluster.restartNode("job-2");
+    cluster.restartNode("job-3");
+    cluster.nodesWithoutLog.clear();
+    simulation.advanceTime(30_000);
+    assertIncomplete();
+
+    cluster.sendEvents(1, 200, 200);
+    simulation.advanceTime(70_000);
+    assertThat(cluster.readStatus("job-1", "count").orElseThrow().triggered())
+        .containsExactly(true);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "operator-8", message = "notifications across the loss")
+  void anAlertResolvesAfterEveryStateIsLost() {
+    cluster.putRule("firing", TriggerSpec.class, TestRules.formatCountTrigger(">", 0, 60));
+    cluster.waitUntilActive("firing");
+    cluster.sendEvents(0, 1, 200);
+    simulation.advanceTime(10_000);
+    assertThat(cluster.listNotifications("firing")).hasSize(1);
+    cluster.abandonLog();
+    NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(200_000);
+
+    assertThat(cluster.listNotifications("firing")).as("notifications across the loss").hasSize(2);
+  }
+
+  private void assertIncomplete() {
+    assertThat(cluster.readStatus("job-1", "count").map(RuleStatus::computeState))
+        .contains(RuleStatus.State.INCOMPLETE);
   }
 
   private void assertCount(String nodeName, long expectedCount) {

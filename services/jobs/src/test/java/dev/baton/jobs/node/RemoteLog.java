@@ -92,7 +92,8 @@ final class RemoteLog implements PartitionedLog {
     @Override
     public CompletableFuture<ReadResult> readNext() {
       if (!isReadable.getAsBoolean()) {
-        return new CompletableFuture<>();
+        return CompletableFuture.runAsync(() -> {}, task -> process.schedule(1_000, task))
+            .thenCompose(_ -> readNext());
       }
       if (checkpoint.position().compareTo(trimmedEnds.apply(partition)) < 0) {
         return CompletableFuture.failedFuture(

@@ -30,6 +30,7 @@ class RuleBacklogTest {
     putRule("high", formatCountTrigger(">", 5, 10));
     putRule("rare", formatCountTrigger(">", 1_000, 600));
     cluster.putRule("slo", SloSpec.class, TestRules.formatSlo());
+    cluster.waitUntilActive("slo");
     sendEachSecond(20);
     cluster.blockDeferredLoops(200_000);
     int sentCount = 20;

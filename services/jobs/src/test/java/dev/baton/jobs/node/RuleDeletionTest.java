@@ -36,6 +36,21 @@ class RuleDeletionTest {
   private final Simulation simulation = new Simulation(1);
   private SimulatedJobCluster cluster;
 
+  @Test
+  void newRulesOfAPurgedGroupBecomeActiveAlthoughTheReplyIsLate() {
+    cluster = new SimulatedJobCluster(simulation);
+    cluster.putRule("old", TriggerSpec.class, TRIGGER);
+    cluster.waitUntilActive("old");
+    long revision = readGroups().get("7-0").value().revision();
+    cluster.metadata.setCommitReplyDelayMs(1_000);
+    cluster.getProcess("job-3").pause(4_000);
+    deleteData("api", revision);
+    cluster.putRule("new", TriggerSpec.class, TRIGGER);
+
+    cluster.waitUntilActive("new");
+    assertThat(cluster.readStatus("job-1", "old")).isEmpty();
+  }
+
   /** Leaves repeats and undelivered notifications, of present and of deleted rules. */
   private void fireAlerts(int featureLevel) {
     cluster = new SimulatedJobCluster(simulation, featureLevel, _ -> JobLimits.ofHeap(768 << 20));

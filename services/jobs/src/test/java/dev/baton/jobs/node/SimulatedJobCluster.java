@@ -82,8 +82,11 @@ final class SimulatedJobCluster {
 
   final Map<String, MeterRegistry> meters = new HashMap<>();
 
-  /** The nodes whose reads of the log never complete. */
+  /** The nodes whose reads of the log wait. */
   final Set<String> nodesWithoutLog = new HashSet<>();
+
+  /** The nodes that an operator has removed. */
+  final Set<String> removedNodes = new HashSet<>();
 
   private final Map<Integer, Checkpoint> gapEnds = new HashMap<>();
   private final Function<String, JobLimits> limitsByNode;
@@ -205,7 +208,11 @@ final class SimulatedJobCluster {
   /** Makes every record so far unreadable, and a last system record that no node has read. */
   void abandonLog() {
     sendEvents(SYSTEM_PARTITION, 1, 200);
-    ALL_PARTITIONS.forEach(partition -> gapEnds.put(partition, log.getEnd(partition)));
+    ALL_PARTITIONS.forEach(this::abandonPartition);
+  }
+
+  void abandonPartition(int partition) {
+    gapEnds.put(partition, log.getEnd(partition));
   }
 
   /** Occupies every node's loop for deferred ranges, as a costly batch does. */
@@ -326,6 +333,7 @@ final class SimulatedJobCluster {
   private CompletableFuture<List<Long>> listStateSequences(SimulatedProcess caller) {
     return Futures.collectAll(
         NODE_NAMES.stream()
+            .filter(name -> !removedNodes.contains(name))
             .map(name ->
                 network.call(caller, name, 3_000, () -> nodes.get(name).readStateSequence()))
             .map(reply -> reply.exceptionally(_ -> JobStateSequences.NO_ANSWER))

@@ -157,6 +157,24 @@ class TenantIsolationTest {
     assertThat(cluster.listConditions()).isEmpty();
   }
 
+  @Test
+  void rulesThatWaitForMemoryDelayNoEditOrDeletion() {
+    startCluster(JobLimits.ofHeap(1 << 20));
+    putHeavyRule("deleted", formatCountTrigger("<", 1, 1));
+    putHeavyRule("edited", formatCountTrigger("<", 1, 1));
+    IntStream.range(0, 30)
+        .forEach(index -> cluster.putRule(HEAVY_ID, "slo-" + index, SloSpec.class, formatSlo()));
+    simulation.advanceTime(8_000);
+    cluster.deleteRule("deleted");
+    simulation.advanceTime(8_000);
+    cluster.putRule(HEAVY_ID, "edited", TriggerSpec.class, formatCountTrigger(">", 1_000, 1));
+    simulation.advanceTime(8_000);
+
+    assertThat(cluster.listNotifications("deleted")).containsExactly(FIRING, RESOLVED);
+    assertThat(cluster.listNotifications("edited")).containsExactly(FIRING, RESOLVED);
+    assertThat(cluster.listConditions()).singleElement().asString().contains("wait for memory");
+  }
+
   private void startCluster(JobLimits limits) {
     cluster = new SimulatedJobCluster(simulation, FeatureGate.SUPPORTED_LEVEL, _ -> limits);
     cluster.countingStepNs = 10_000;

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the totals and subsets that changes maintain with a scan of all rules. */
 class RuleIndexTest {
-  private static final int GAP_SECONDS = 20;
 
   private final Random random = new Random(1);
 
@@ -36,17 +35,15 @@ class RuleIndexTest {
 
       long nowSecond = second;
       List<String> suspended = listEnvironments(rules, rule -> rule.isSuspended(nowSecond));
-      List<String> withGap =
-          listEnvironments(rules, rule -> rule.hasGapSince(nowSecond - GAP_SECONDS));
+
       assertThat(rules.listSuspendedEnvironments(second))
           .containsExactlyInAnyOrderElementsOf(suspended);
-      assertThat(rules.listEnvironmentsWithGap(second - GAP_SECONDS))
-          .containsExactlyInAnyOrderElementsOf(withGap);
+
       assertThat(rules.getMemory().sumReservedBytes())
           .isEqualTo(listRules(rules).stream().mapToLong(RuleState::reservedBytes).sum());
       assertThat(rules.getMemory().sumEvictableBytes())
           .isEqualTo(listRules(rules).stream().mapToLong(RuleState::estimateWindowBytes).sum());
-      impairedStepCount += suspended.isEmpty() || withGap.isEmpty() ? 0 : 1;
+      impairedStepCount += suspended.isEmpty() ? 0 : 1;
     }
     assertThat(impairedStepCount).isBetween(100, 2_900);
   }

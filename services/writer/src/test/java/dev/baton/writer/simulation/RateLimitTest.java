@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,15 +65,22 @@ class RateLimitTest {
   }
 
   @Test
+  void ruleBacklogRefusesOneFlow() {
+    sendThrottle(Throttle.RULE_BACKLOG);
+    simulation.advanceTime(200);
+    CompletableFuture<?> append =
+        cluster
+            .getNode("ingest-0")
+            .log()
+            .appendBatch(0, new Batch(new BatchId(1, 1), LIMITED_ID, 1, new byte[10]), 1_000);
+    simulation.advanceTime(2_000);
+
+    assertThat(append.exceptionNow()).hasMessageContaining("cannot keep up");
+  }
+
+  @Test
   void throttleLimitsOneFlowNamesItAndExpiresWithoutTheLeader() {
-    cluster
-        .rpc()
-        .createClient(new SimulatedProcess(simulation, "controller"))
-        .call(
-            SimulatedCluster.toEndpoint("ingest-0"),
-            UsageMethods.LOAD,
-            new LoadRequest(List.of(new Throttle(new Flow(0, LIMITED_ID), 500))),
-            1_000);
+    sendThrottle(500);
     sendLoad();
     assertThat(ackedCounts.get(LIMITED_ID) - OFFERED_RATE * SECONDS / 2).isBetween(2_800, 3_100);
     assertThat(ackedCounts.get(OTHER_ID)).isEqualTo(OFFERED_RATE * SECONDS);
@@ -81,6 +89,17 @@ class RateLimitTest {
         .contains("\"limited\" overloads the replicas of partition 0");
     simulation.advanceTime(2_000);
     assertThat(health.listConditions()).isEmpty();
+  }
+
+  private void sendThrottle(long maxLoad) {
+    cluster
+        .rpc()
+        .createClient(new SimulatedProcess(simulation, "controller"))
+        .call(
+            SimulatedCluster.toEndpoint("ingest-0"),
+            UsageMethods.LOAD,
+            new LoadRequest(List.of(new Throttle(new Flow(0, LIMITED_ID), maxLoad))),
+            1_000);
   }
 
   private void sendLoad() {
