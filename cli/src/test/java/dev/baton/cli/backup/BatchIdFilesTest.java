@@ -2,6 +2,7 @@ package dev.baton.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.controller.restore.RecentBatchIds;
@@ -36,6 +37,23 @@ class BatchIdFilesTest {
 
   @Test
   void servesOnlyTheSavedIdsWhoseEventsTheReplicaHas(@TempDir Path directory) throws IOException {
+    assertThat(fetchEndSequences(directory, true))
+        .isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "operator-8", message = "the IDs of the flushed batches")
+  void killedNodeServesTheIdsOfItsFlushedBatches(@TempDir Path directory) throws IOException {
+    assertThat(fetchEndSequences(directory, false))
+        .as("the IDs of the flushed batches")
+        .isNotEmpty();
+  }
+
+  /**
+   * Returns what a node serves whose files hold sequences 10 to 39,999, with one event per batch.
+   */
+  private static long[] fetchEndSequences(Path directory, boolean stopsGracefully)
+      throws IOException {
     try (TestNodes nodes = new TestNodes(new InMemoryMetadataStore(), directory)) {
       NodeContext node = nodes.startNode("query-1", Role.QUERY, "a");
       IdRun run =
@@ -50,7 +68,9 @@ class BatchIdFilesTest {
               request ->
                   CompletableFuture.completedFuture(
                       request.fromSequence() == 0 ? List.of(run) : List.of()));
-      BatchIdFiles.saveOwnIds(node, new ClusterSettings("test", 1, 1, "blue"));
+      if (stopsGracefully) {
+        BatchIdFiles.saveOwnIds(node, new ClusterSettings("test", 1, 1, "blue"));
+      }
       FileInfo file = new FileInfo(1, 100, 0, new FileInfo.Content(10, 40_000, 0, 1));
       PartitionProgress progress =
           new PartitionProgress(new Checkpoint(new Position(1, 1), 40_000, 0), List.of());
@@ -65,11 +85,9 @@ class BatchIdFilesTest {
       ids.fetchFrom(
           node.cluster().rpc(), new HashSet<>(Set.of(node.self())), RecentBatchIds.READ_SAVED, 0);
 
-      assertThat(
-              ids.streamRuns(0)
-                  .flatMapToLong(served -> Arrays.stream(served.endSequences()))
-                  .toArray())
-          .isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
+      return ids.streamRuns(0)
+          .flatMapToLong(served -> Arrays.stream(served.endSequences()))
+          .toArray();
     }
   }
 }

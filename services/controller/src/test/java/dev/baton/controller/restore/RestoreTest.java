@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
@@ -15,7 +16,9 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.protocol.PageVersion;
 import dev.baton.metadata.protocol.StoredPage;
+import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
@@ -137,6 +140,27 @@ class RestoreTest {
         .containsExactly(createRoute(0, "green"), createRoute(1, "green"));
     assertThat(restored.findSettings())
         .contains(new ClusterSettings("test", 1, 1, "green", 3, RESTART));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K41", message = "the keys that were revoked after the backup")
+  void restoreOfABackupKeepsALaterRevocation() {
+    Environment shop =
+        new Environment(1, "shop", List.of(0), List.of(new ApiKey(ApiKey.Kind.QUERY, "revoked")));
+    MetadataImage backup = createImage(10).replaceTable(Tables.ENVIRONMENTS, Map.of("1", shop));
+    // Every disk that had the revocation is lost.
+    ImageSelection selection =
+        new ImageSelection(
+            new RestoreRequest(true, false, List.of()),
+            backup,
+            Set.of("a"),
+            Set.of("controller"),
+            _ -> MetadataImage.EMPTY);
+
+    assertThat(selection.selectImage().image().readTable(Tables.ENVIRONMENTS).values())
+        .flatMap(Environment::keys)
+        .as("the keys that were revoked after the backup")
+        .isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.common.Conditions;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.TestPorts;
@@ -301,6 +302,23 @@ class MetadataIdentityTest {
 
       assertThat(MetadataImage.EMPTY.fetchChanges(copy::answerRequest).findSettings()).isPresent();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K10", message = "the routes in the copy")
+  void routeTakesEffectOnlyOnceACopyHasIt(@TempDir Path directory) throws IOException {
+    new ImageDirectory(directory.resolve(MetadataCopy.DIRECTORY_NAME))
+        .writeImage(store.fetchImage(MetadataImage.EMPTY));
+
+    // No query node runs, so none updates the copy.
+    store
+        .commit(List.of(Tables.ROUTES.put(0, new Route(0, 1, List.of()), Versioned.ABSENT)))
+        .exceptionally(_ -> 0L)
+        .join();
+
+    assertThat(MetadataCopy.readStoredImage(directory).readTable(Tables.ROUTES).keySet())
+        .as("the routes in the copy")
+        .isEqualTo(store.readTable(Tables.ROUTES).join().keySet());
   }
 
   @Test
