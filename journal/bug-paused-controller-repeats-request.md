@@ -15,6 +15,8 @@ the first commit. That second check follows the reads of the attempt, so a pause
 After a pause of the process, a handler may run before the network thread has read the disconnection. The guard therefore waits one second after each pause.
 Refusing every request in that second was simpler, but would fail clients that still wait.
 
+A model testing this fix noticed that the shipped HAProxy configuration kept the server's connection open after its client had closed. A stub server confirmed that, and that `option abortonclose` resets it.
+
 A precondition from the client would also cover a network that delivers a request late and loses its disconnection. Existing clients send none, so it was not built.
 
 ## Cost
