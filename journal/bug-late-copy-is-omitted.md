@@ -9,13 +9,15 @@ The restored environment lacked the second partition. Only nodes that `restore` 
 ## Fix
 
 Old events reach the cluster only through the start of a node. After a restore that discarded the log, a starting node therefore scans every replica that has not flushed
-since, also its unlisted files, and commits the partitions before it serves them. The same commit extends the datasets' deletions since the restore to those partitions;
-otherwise the fix would have brought deleted events back.
+since, also its unlisted files, and commits the partitions before it serves them.
+
+That alone would bring back a dataset that was deleted since the restore. The first attempt let the returning node extend those deletions to its own last sequence. A model testing it
+saw that this misses a second node with a longer replica, and an environment that was widened meanwhile. A deletion in such a cluster now covers every other partition up to the start of its log.
 
 ## Cost
 
-Each start reads the indexes of the partitions that have been idle since the restore.
+Each start reads the indexes of the partitions that have been idle since the restore. A dataset's tombstone there lists all partitions.
 
 ## Test
 
-`ReplicaHostTest.nodeThatMissedTheRestoreAddsItsPartitionsToEnvironmentsAndDeletions`.
+`ReplicaHostTest.nodeThatMissedTheRestoreAddsItsPartitionsToEnvironments` and `DatasetDeleterTest.deletionAfterARestoreCoversTheEventsThatMayReturnOnOtherPartitions`.

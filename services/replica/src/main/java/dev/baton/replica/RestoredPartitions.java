@@ -6,10 +6,8 @@ import dev.baton.common.Futures;
 import dev.baton.common.Polling;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.Versioned;
-import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
-import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
@@ -26,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,15 +49,15 @@ public final class RestoredPartitions {
             LocalDisk.ofNode(node.dataDirectory()),
             settings.clusterId(),
             node.cluster().watchFeatures());
-    Map<Integer, Map<Integer, Long>> endSequencesById = new HashMap<>();
+    Map<Integer, List<Integer>> partitionsById = new HashMap<>();
     for (int partition : listUnknownPartitions(node.dataDirectory(), settings)) {
-      addEnvironments(new ShardFiles(storage, partition), endSequencesById);
+      for (int id : listEnvironmentIds(new ShardFiles(storage, partition))) {
+        partitionsById.computeIfAbsent(id, _ -> new ArrayList<>()).add(partition);
+      }
     }
     Polling.waitUntil(
         Long.MAX_VALUE / 2,
-        () ->
-            endSequencesById.isEmpty()
-                || tryInclude(node.cluster().metadata(), settings, endSequencesById));
+        () -> partitionsById.isEmpty() || tryInclude(node.cluster().metadata(), partitionsById));
   }
 
   /** A node that missed the restore has no marks, and neither has a directory that was put back. */
@@ -85,77 +82,42 @@ public final class RestoredPartitions {
     }
   }
 
-  /** Records the end of the shard's files, by partition, for each environment that they have. */
-  private static void addEnvironments(
-      ShardFiles shard, Map<Integer, Map<Integer, Long>> endSequencesById) {
+  private static Set<Integer> listEnvironmentIds(ShardFiles shard) {
     try {
       shard.loadFiles();
       ReplicaBackup.listAllFiles(shard);
       try (FileSet files = shard.acquireFiles()) {
-        for (int id : files.measureBytes(_ -> EventFilter.ALL).keySet()) {
-          endSequencesById
-              .computeIfAbsent(id, _ -> new TreeMap<>())
-              .put(shard.partition(), files.manifest().files().getLast().content().endSequence());
-        }
+        return files.measureBytes(_ -> EventFilter.ALL).keySet();
       }
     } catch (IOException | BatonException e) {
       // The replica reports this fault when it starts.
       LOG.warn("Cannot list the environments of partition {}: {}", shard.partition(), e.toString());
+      return Set.of();
     } finally {
       shard.closeFiles();
     }
   }
 
   private static boolean tryInclude(
-      MetadataStore metadata,
-      ClusterSettings settings,
-      Map<Integer, Map<Integer, Long>> endSequencesById) {
+      MetadataStore metadata, Map<Integer, List<Integer>> partitionsById) {
     try {
-      // A later deletion also changes its environment's entry, and so fails the commit.
-      Map<String, Versioned<Environment>> environments =
-          Futures.awaitResult(metadata.readTable(Tables.ENVIRONMENTS));
-      ClusterSettings.LastLogRestart restart = settings.lastLogRestart();
-      Map<Integer, List<Versioned<Deletion>>> deletionsById =
-          Futures.awaitResult(metadata.readTable(Tables.DELETIONS)).values().stream()
-              .filter(entry -> restart != null && entry.value().requestTimeMs() > restart.timeMs())
-              .collect(Collectors.groupingBy(entry -> entry.value().environmentId()));
-      for (Versioned<Environment> entry : environments.values()) {
-        int id = entry.value().id();
-        Map<Integer, Long> added = new TreeMap<>(endSequencesById.getOrDefault(id, Map.of()));
-        entry.value().partitions().forEach(added::remove);
-        if (!added.isEmpty()) {
-          List<Change> changes = new ArrayList<>();
-          changes.add(
-              Tables.ENVIRONMENTS.put(
-                  id,
-                  entry.value().includePartitions(List.copyOf(added.keySet())),
-                  entry.version()));
-          deletionsById
-              .getOrDefault(id, List.of())
-              .forEach(deletion -> changes.add(extendDeletion(deletion, added)));
-          Futures.awaitResult(metadata.commit(changes));
+      for (Map.Entry<String, Versioned<Environment>> entry :
+          Futures.awaitResult(metadata.readTable(Tables.ENVIRONMENTS)).entrySet()) {
+        Environment environment = entry.getValue().value();
+        List<Integer> stored = partitionsById.getOrDefault(environment.id(), List.of());
+        if (!environment.partitions().containsAll(stored)) {
+          Futures.awaitResult(
+              metadata.commit(
+                  List.of(
+                      Tables.ENVIRONMENTS.put(
+                          entry.getKey(),
+                          environment.includePartitions(stored),
+                          entry.getValue().version()))));
         }
       }
       return true;
     } catch (ConflictException | UnavailableException _) {
       return false;
     }
-  }
-
-  /** A dataset that was deleted since the restore must not return with the added partitions. */
-  private static Change extendDeletion(Versioned<Deletion> entry, Map<Integer, Long> added) {
-    Deletion deletion = entry.value();
-    Map<Integer, Long> endSequences = new TreeMap<>(added);
-    endSequences.putAll(deletion.endSequences());
-    return Tables.DELETIONS.put(
-        deletion.key(),
-        new Deletion(
-            deletion.environmentId(),
-            deletion.environment(),
-            deletion.dataset(),
-            endSequences,
-            deletion.requestTimeMs(),
-            null),
-        entry.version());
   }
 }

@@ -13,7 +13,6 @@ import dev.baton.log.SequenceRange;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ClusterSettings;
-import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
@@ -208,7 +207,7 @@ class ReplicaHostTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void nodeThatMissedTheRestoreAddsItsPartitionsToEnvironmentsAndDeletions(boolean hasManifest)
+  void nodeThatMissedTheRestoreAddsItsPartitionsToEnvironments(boolean hasManifest)
       throws IOException {
     cluster.placeReplicas(0, List.of("a"));
     try (ReplicaHost host = startHost("a")) {
@@ -222,26 +221,17 @@ class ReplicaHostTest {
     long restartTimeMs = Long.MAX_VALUE / 2;
     ClusterSettings restored =
         SETTINGS.withLogRestart(new ClusterSettings.LastLogRestart(restartTimeMs, false), "blue");
-    Deletion deletion = new Deletion(1, "narrow", "debug", Map.of(5, 9L), restartTimeMs + 1, null);
+
     metadata.updateEntry(Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> restored).join();
     metadata
         .updateEntry(
             Tables.ENVIRONMENTS, "1", _ -> new Environment(1, "narrow", List.of(5), List.of()))
         .join();
-    metadata.updateEntry(Tables.DELETIONS, deletion.key(), _ -> deletion).join();
 
     RestoredPartitions.includeInEnvironments(node);
 
     assertThat(metadata.readEntry(Tables.ENVIRONMENTS, 1).join().orElseThrow().value().partitions())
         .containsExactly(0, 5);
-    assertThat(
-            metadata
-                .readEntry(Tables.DELETIONS, deletion.key())
-                .join()
-                .orElseThrow()
-                .value()
-                .endSequences())
-        .isEqualTo(Map.of(0, log.getEnd(0).sequence(), 5, 9L));
   }
 
   private void updateBackup(Path backup) throws IOException {

@@ -2,6 +2,7 @@ package dev.baton.metadata.registry;
 
 import dev.baton.common.Secrets;
 import dev.baton.metadata.Table;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,12 @@ public record Deletion(
         endSequences,
         Math.max(requestTimeMs, earlierVersion + 1),
         completionTimeMs);
+  }
+
+  public Deletion restrictTo(List<Integer> partitions) {
+    Map<Integer, Long> kept = new TreeMap<>(endSequences);
+    kept.keySet().retainAll(partitions);
+    return new Deletion(environmentId, environment, dataset, kept, requestTimeMs, completionTimeMs);
   }
 
   public Deletion withCompletionTime(long timeMs) {

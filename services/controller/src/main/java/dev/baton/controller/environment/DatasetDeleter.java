@@ -18,8 +18,10 @@ import dev.baton.metadata.Change;
 import dev.baton.metadata.CommitPlan;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -71,7 +74,7 @@ public final class DatasetDeleter {
             environment.id(),
             environment.name(),
             name,
-            endSequences,
+            addOtherPartitions(endSequences),
             System.currentTimeMillis(),
             null);
     // A repeated request finds no event, but may have to finish the first one.
@@ -95,6 +98,25 @@ public final class DatasetDeleter {
         ? view
         : view.withWarning(
             "no query node confirmed that dataset \"" + dataset + "\" exists; check its name");
+  }
+
+  /**
+   * After a restore that discarded the log, a node may bring back the environment's events on any
+   * partition. They all precede the start of that partition's log.
+   */
+  private Map<Integer, Long> addOtherPartitions(Map<Integer, Long> endSequences) {
+    ClusterSettings settings = cluster.awaitSettings();
+    Map<Integer, Long> extended = new TreeMap<>(endSequences);
+    if (settings.lastLogRestart() != null) {
+      Retention retention =
+          Futures.awaitResult(cluster.metadata().readEntry(Tables.RETENTION, Tables.SINGLETON_KEY))
+              .orElseThrow()
+              .value();
+      for (int partition = 0; partition < settings.partitionCount(); partition++) {
+        extended.putIfAbsent(partition, retention.startOf(partition).sequence());
+      }
+    }
+    return extended;
   }
 
   /** Returns whether the dataset has events, or nothing if no query node can tell. */
@@ -158,7 +180,9 @@ public final class DatasetDeleter {
     if (!hasVersions) {
       return new CommitPlan<>(List.of(tombstone), new Commit(deletion, entry.value()));
     }
-    Environment environment = entry.value().withDeletion(deletion);
+    // The entry's size limit counts only the environment's own partitions.
+    Environment environment =
+        entry.value().withDeletion(deletion.restrictTo(entry.value().partitions()));
     return new CommitPlan<>(
         List.of(
             tombstone,

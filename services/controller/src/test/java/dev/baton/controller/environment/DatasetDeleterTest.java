@@ -15,6 +15,7 @@ import dev.baton.logclient.protocol.TailReport;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
+import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.StorageMethods;
@@ -68,16 +69,20 @@ class DatasetDeleterTest {
 
   @Test
   void recordsADeletionAfterARestoreAlthoughOneReplicaLacksTheDataset() {
-    cluster.putEntry(
-        Tables.SETTINGS,
-        Tables.SINGLETON_KEY,
-        cluster
-            .settings
-            .withFeatureLevel(3)
-            .withLogRestart(new ClusterSettings.LastLogRestart(1, false), "blue"));
+    discardLog();
 
     assertThat(deleter.deleteDataset(SHOP, "debug").warning()).contains("check its name");
     assertThat(listDeletions()).hasSize(1);
+  }
+
+  @Test
+  void deletionAfterARestoreCoversTheEventsThatMayReturnOnOtherPartitions() {
+    discardLog();
+
+    deleter.deleteDataset(SHOP, "checkout");
+
+    assertThat(listDeletions().getFirst().endSequences()).isEqualTo(Map.of(0, 20L, 1, 7L));
+    assertThat(getShop().resolveDeletions().getFirst().endSequences()).isEqualTo(Map.of(0, 20L));
   }
 
   @Test
@@ -136,6 +141,17 @@ class DatasetDeleterTest {
                   new Ownership(1, "ingest-1"),
                   tails.size() > 1 ? tails.remove() : tails.element()));
     };
+  }
+
+  private void discardLog() {
+    cluster.putEntry(
+        Tables.SETTINGS,
+        Tables.SINGLETON_KEY,
+        new ClusterSettings("test", 2, 1, "blue", 3, new ClusterSettings.LastLogRestart(1, false)));
+    cluster.putEntry(
+        Tables.RETENTION,
+        Tables.SINGLETON_KEY,
+        new Retention(Map.of(1, FakeCluster.createCheckpoint(1, 7))));
   }
 
   private void setFeatureLevel(int level) {
