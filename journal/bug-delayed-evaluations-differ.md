@@ -14,7 +14,8 @@ start of the outage. Waiting until job time was within 2 s of the clock then sta
 simplifying costly rules must take effect at once.
 
 **Also found.** A lasting jump of all clocks left seconds without events, which fired alerts on low counts. Windows are now partial after a tick
-that advances job time by more than the append time.
+that advances job time by more than both the append time and its node's monotonic clock. The first version compared only append times. A model reviewing it saw that
+a tick whose append is delayed then makes the next one look like a jump, which postponed alerts for a whole window.
 
 **Cost.** Version 4 of the job state. An edit that changes the window or the counts skips the evaluations that were overdue. Of several edits during one outage, only the last is known.
 

@@ -123,10 +123,11 @@ public final class RuleResource {
   /** Returns false while the controllers are down, so that the rule stays readable. */
   private boolean isSuperseded(Environment environment, Rule applied) {
     try {
-      return store
-          .findRule(environment, applied.id())
-          .filter(stored -> stored.revision() == applied.revision())
-          .isEmpty();
+      return store.isAvailable()
+          && store
+              .findRule(environment, applied.id())
+              .filter(stored -> stored.revision() == applied.revision())
+              .isEmpty();
     } catch (UnavailableException _) {
       return false;
     }

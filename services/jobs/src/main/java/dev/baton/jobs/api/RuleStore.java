@@ -116,6 +116,11 @@ public final class RuleStore {
     }
   }
 
+  /** Returns false if a call would probably wait for its timeout. */
+  boolean isAvailable() {
+    return metadata.areCachesCurrent();
+  }
+
   void deleteRule(Environment environment, String id) {
     try (var _ = groupRequests.admitRequest(environment.id())) {
       updateRule(environment, id, (_, _) -> null);

@@ -53,7 +53,7 @@ final class JobClock {
     }
     long majorityMs = nowMs + majorityOffsets.getTrustedOffsetMs();
     return new JobRecord.Tick(
-        majorityMs, Math.max(extrapolatedMs, Math.min(majorityMs, ownMs)), commits);
+        majorityMs, Math.max(extrapolatedMs, Math.min(majorityMs, ownMs)), commits, extrapolatedMs);
   }
 
   Stream<String> describeFaults(StateFollower follower) {

@@ -7,6 +7,7 @@ import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch of the system partition. Any job node may append any record, any number of times,
@@ -31,10 +32,20 @@ public sealed interface JobRecord {
   /**
    * A node's clocks and the commits of its workers.
    *
-   * @param extrapolatedTimeMs a job time that the node has read, plus the monotonic time since
+   * @param extrapolatedTimeMs a time that needs no confirmation by the append time
+   * @param monotonicTimeMs a job time that the node has read, plus the monotonic time since. Needs
+   *     version 4.
    */
-  record Tick(long wallClockMs, long extrapolatedTimeMs, List<Commit> commits)
-      implements JobRecord {}
+  record Tick(
+      long wallClockMs,
+      long extrapolatedTimeMs,
+      List<Commit> commits,
+      @Nullable Long monotonicTimeMs)
+      implements JobRecord {
+    public Tick(long wallClockMs, long extrapolatedTimeMs, List<Commit> commits) {
+      this(wallClockMs, extrapolatedTimeMs, commits, null);
+    }
+  }
 
   /** Copies of metadata entries. */
   record RuleChanges(List<RuleGroup> groups) implements JobRecord {}

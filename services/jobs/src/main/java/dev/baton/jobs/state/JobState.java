@@ -227,8 +227,12 @@ public final class JobState {
         Math.max(
             timeMs,
             Math.max(tick.extrapolatedTimeMs(), Math.min(tick.wallClockMs(), appendTimeMs)));
-    if (version >= 4 && writerClocks.recordTick(timeMs - previousTimeMs, appendTimeMs)) {
-      rules.restartWindows(getNowSecond() + WriterClocks.TOLERANCE_SECONDS);
+    long jumpSeconds =
+        version < 4
+            ? 0
+            : writerClocks.measureJumpMs(tick, appendTimeMs, previousTimeMs, timeMs) / 1000;
+    if (jumpSeconds > WriterClocks.TOLERANCE_SECONDS) {
+      rules.recordJump(jumpSeconds, getNowSecond() + WriterClocks.TOLERANCE_SECONDS);
     }
     tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {

@@ -207,8 +207,8 @@ public final class RuleSet {
     }
   }
 
-  void restartWindows(long second) {
-    index.rulesByNumber().values().forEach(rule -> rule.restartWindows(second));
+  void recordJump(long jumpSeconds, long endSecond) {
+    index.rulesByNumber().values().forEach(rule -> rule.recordJump(jumpSeconds, endSecond));
   }
 
   void applyEvaluation(Evaluation evaluation, long nowSecond) {

@@ -196,12 +196,20 @@ final class RuleState {
     alerts.forEach(alert -> alert.suspendEvaluation(nowSecond));
   }
 
-  /** Makes the windows that start by {@code second} partial. */
-  void restartWindows(long second) {
-    if (isActive()) {
-      activeSecond = Math.max(activeSecond, second);
+  /**
+   * A jump of job time leaves seconds without events. Unless that is within their precision, the
+   * windows that start by {@code endSecond} are partial.
+   */
+  void recordJump(long jumpSeconds, long endSecond) {
+    if (alerts.stream()
+        .allMatch(
+            alert -> jumpSeconds * Window.MAX_BUCKETS_PER_RANGE <= alert.policy().rangeSeconds())) {
+      return;
     }
-    alerts.forEach(alert -> alert.recordRestart(second));
+    if (isActive()) {
+      activeSecond = Math.max(activeSecond, endSecond);
+    }
+    alerts.forEach(alert -> alert.recordRestart(endSecond));
   }
 
   void activateIfCovered(Watermark covered, long nowSecond) {

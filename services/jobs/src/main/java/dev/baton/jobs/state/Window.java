@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * while others evaluate. Sums merge their aggregates outside the lock.
  */
 final class Window {
-  private static final int MAX_BUCKETS_PER_RANGE = 120;
+  static final int MAX_BUCKETS_PER_RANGE = 120;
   private static final int MAX_SKETCHES_PER_RANGE = 20;
 
   /** A window has the memory for a whole range of the largest sketches, and a few more. */

@@ -1,6 +1,7 @@
 package dev.baton.jobs.state;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -53,12 +54,15 @@ final class WriterClocks {
   }
 
   /**
-   * Returns whether a tick advanced job time by more than has elapsed, which leaves seconds without
-   * events.
+   * Returns by how much a tick that sets job time to {@code timeMs} exceeds the time that has
+   * elapsed, both on its node's monotonic clock and between appends.
    */
-  boolean recordTick(long advanceMs, long appendTimeMs) {
-    long elapsedMs = Math.max(0, appendTimeMs - tickAppendTimeMs);
+  long measureJumpMs(JobRecord.Tick tick, long appendTimeMs, long previousTimeMs, long timeMs) {
+    long expectedMs = previousTimeMs + Math.max(0, appendTimeMs - tickAppendTimeMs);
     tickAppendTimeMs = appendTimeMs;
-    return advanceMs - elapsedMs > TOLERANCE_SECONDS * 1000L;
+    return timeMs
+        - Math.max(
+            expectedMs,
+            Objects.requireNonNullElse(tick.monotonicTimeMs(), tick.extrapolatedTimeMs()));
   }
 }

@@ -97,6 +97,18 @@ class DelayedEvaluationTest extends SingleRuleFixture {
     assertThat(listNotifications()).isEmpty();
   }
 
+  @Test
+  void delayedTicksPostponeNoAlertOnALowCount() {
+    putTrigger(formatCountTrigger("<", 900, 100));
+    sendTraffic(120);
+    cluster.appendDelayMs = 8_000;
+    sendTraffic(8);
+    cluster.appendDelayMs = 0;
+    simulation.advanceTime(40_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
   private void putSteadyTrafficTriggers() {
     putTrigger(formatCountTrigger("<", 30, 10));
     cluster.putRule("high", TriggerSpec.class, formatCountTrigger(">", 170, 10));

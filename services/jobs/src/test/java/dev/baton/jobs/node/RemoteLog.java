@@ -33,6 +33,7 @@ final class RemoteLog implements PartitionedLog {
   private final InMemoryPartitionedLog log;
   private final IntFunction<Position> trimmedEnds;
   private final LongSupplier minReadDelayMs;
+  private final LongSupplier appendDelayMs;
   private final Map<Integer, Checkpoint> gapEnds;
   private final BooleanSupplier isReadable;
 
@@ -43,6 +44,7 @@ final class RemoteLog implements PartitionedLog {
       InMemoryPartitionedLog log,
       IntFunction<Position> trimmedEnds,
       LongSupplier minReadDelayMs,
+      LongSupplier appendDelayMs,
       Map<Integer, Checkpoint> gapEnds,
       BooleanSupplier isReadable) {
     this.process = process;
@@ -51,13 +53,25 @@ final class RemoteLog implements PartitionedLog {
     this.log = log;
     this.trimmedEnds = trimmedEnds;
     this.minReadDelayMs = minReadDelayMs;
+    this.appendDelayMs = appendDelayMs;
     this.gapEnds = gapEnds;
     this.isReadable = isReadable;
   }
 
-  /** A duplicate gets a new ID, as if it had arrived after the deduplication window. */
   @Override
   public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+    long delayMs = appendDelayMs.getAsLong();
+    return delayMs == 0
+        ? sendBatch(partition, batch, timeoutMs)
+        : awaitDelay(delayMs).thenCompose(_ -> sendBatch(partition, batch, timeoutMs));
+  }
+
+  private CompletableFuture<Void> awaitDelay(long delayMs) {
+    return CompletableFuture.runAsync(() -> {}, task -> process.schedule(delayMs, task));
+  }
+
+  /** A duplicate gets a new ID, as if it had arrived after the deduplication window. */
+  private CompletableFuture<Position> sendBatch(int partition, Batch batch, long timeoutMs) {
     return network.callWithDuplicates(
         process,
         HOST,
@@ -92,8 +106,7 @@ final class RemoteLog implements PartitionedLog {
     @Override
     public CompletableFuture<ReadResult> readNext() {
       if (!isReadable.getAsBoolean()) {
-        return CompletableFuture.runAsync(() -> {}, task -> process.schedule(1_000, task))
-            .thenCompose(_ -> readNext());
+        return awaitDelay(1_000).thenCompose(_ -> readNext());
       }
       if (checkpoint.position().compareTo(trimmedEnds.apply(partition)) < 0) {
         return CompletableFuture.failedFuture(

@@ -68,6 +68,7 @@ final class SimulatedJobCluster {
   Function<Notification, CompletableFuture<Void>> recipientReply =
       _ -> CompletableFuture.completedFuture(null);
   long minReadDelayMs;
+  long appendDelayMs;
 
   /** How far each reading advances the clock that measures counting. Each filter reads it. */
   long countingStepNs;
@@ -167,6 +168,7 @@ final class SimulatedJobCluster {
                     log,
                     this::getTrimmedEnd,
                     () -> minReadDelayMs,
+                    () -> appendDelayMs,
                     gapEnds,
                     () -> !nodesWithoutLog.contains(name)),
                 client,
