@@ -160,13 +160,17 @@ final class LogTopic {
           "a different Kafka cluster answers at the address of \"%s\": its ID is %s, not %s"
               .formatted(logCluster, clusterId, expected.kafkaClusterId()));
     }
+    String topicId = describeRecordedTopic(admin).topicId().toString();
+    if (!topicId.equals(expected.topicId())) {
+      throw new LostRecordsException(
+          "topic %s was deleted and recreated: its ID is %s, not %s"
+              .formatted(name, topicId, expected.topicId()));
+    }
+  }
+
+  private TopicDescription describeRecordedTopic(Admin admin) {
     try {
-      String topicId = describeTopic(admin).topicId().toString();
-      if (!topicId.equals(expected.topicId())) {
-        throw new LostRecordsException(
-            "topic %s was deleted and recreated: its ID is %s, not %s"
-                .formatted(name, topicId, expected.topicId()));
-      }
+      return describeTopic(admin);
     } catch (UnknownTopicOrPartitionException _) {
       throw new LostRecordsException("topic " + name + " was deleted");
     }
@@ -198,7 +202,7 @@ final class LogTopic {
     KafkaFuture<Map<ConfigResource, Config>> settingsReply =
         admin.describeConfigs(List.of(resource)).all();
     KafkaFuture<Collection<Node>> brokersReply = KafkaCalls.describeAllBrokers(admin).nodes();
-    TopicDescription description = describeTopic(admin);
+    TopicDescription description = describeRecordedTopic(admin);
     // The cached identity spares the metadata, without which appends must continue.
     if (!description
         .topicId()

@@ -4,6 +4,7 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.LogMismatchException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicGuard {
   private static final long MAX_AGE_FOR_CREATION_MS = 1_000;
   private static final long MAX_AGE_FOR_APPEND_MS = 5_000;
+  private static final long REFRESH_TIMEOUT_MS = 300;
 
   private final Runnable verifier;
   private CompletableFuture<Void> verification = CompletableFuture.allOf();
@@ -21,14 +23,26 @@ final class TopicGuard {
   /** The last verdict. A verification that gets no answer leaves it. */
   private volatile @Nullable String refusal;
 
+  private volatile boolean hasPassed;
+
   /** {@code verifier} blocks, and throws {@link LogMismatchException} for an unsafe topic. */
   TopicGuard(Runnable verifier) {
     this.verifier = verifier;
   }
 
-  /** Fails unless a recent verification has passed. */
+  /**
+   * Fails if the topic is unsafe, or was never verified. If the brokers are slow to answer, as when
+   * one is frozen, an earlier verdict applies, so that a takeover does not wait.
+   */
   CompletableFuture<Void> verifyForCreation() {
-    return refreshVerdict(MAX_AGE_FOR_CREATION_MS);
+    CompletableFuture<Void> refresh = refreshVerdict(MAX_AGE_FOR_CREATION_MS);
+    return hasPassed
+        ? refresh
+            .copy()
+            .orTimeout(REFRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .handle((_, _) -> true)
+            .thenRun(this::requireSafeTopic)
+        : refresh;
   }
 
   /** Throws if the last verdict is a refusal, and refreshes it in the background. */
@@ -53,6 +67,7 @@ final class TopicGuard {
     try {
       verifier.run();
       refusal = null;
+      hasPassed = true;
     } catch (LogMismatchException e) {
       refusal = e.getMessage();
       throw new UnavailableException(String.valueOf(e.getMessage()));
