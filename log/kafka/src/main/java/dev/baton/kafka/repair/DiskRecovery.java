@@ -49,7 +49,7 @@ public final class DiskRecovery {
           "recovery-point-offset-checkpoint",
           "replication-offset-checkpoint");
 
-  private final VerifiedDisk verified;
+  private volatile VerifiedDisk verified;
   private final BrokerDirectory disk;
   private final LogRepairer repairer;
   private final BrokerPeers peers;
@@ -85,6 +85,21 @@ public final class DiskRecovery {
     disk = verified.disk();
     repairer = new LogRepairer(disk);
     verified.logs().values().forEach(this::recordDamage);
+  }
+
+  public boolean hasUnrepairedDamage() {
+    return !repaired.keySet().containsAll(damage.keySet());
+  }
+
+  /** Replaces what is known of the logs that are not repaired yet. */
+  public void replaceVerification(VerifiedDisk latest) {
+    verified = latest;
+    damage
+        .keySet()
+        .removeIf(name -> !repaired.containsKey(name) && !latest.getLog(name).state().hasDamage());
+    latest.logs().values().stream()
+        .filter(log -> !repaired.containsKey(log.directory().getName()))
+        .forEach(this::recordDamage);
   }
 
   /**

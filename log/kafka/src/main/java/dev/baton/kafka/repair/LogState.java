@@ -45,8 +45,12 @@ public record LogState(
   }
 
   LogState withDamage(String damage) {
+    return withProblem(Integrity.DAMAGED, damage);
+  }
+
+  LogState withProblem(Integrity newIntegrity, String newProblem) {
     return new LogState(
-        Integrity.DAMAGED, topicId, startOffset, endOffset, lastEpoch, snapshot, damage);
+        newIntegrity, topicId, startOffset, endOffset, lastEpoch, snapshot, newProblem);
   }
 
   /** Kafka would discard a log of another topic, and continue with an empty one. */

@@ -3,6 +3,7 @@ package dev.baton.kafka.repair;
 import dev.baton.common.InvalidInputException;
 import dev.baton.kafka.repair.LogState.Integrity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,7 @@ public record VerifiedDisk(
   /**
    * Reads every log. It changes no file, except that it deletes damaged obsolete snapshots.
    *
+   * @param expectsCheckpoint whether the feature level makes a running broker store one
    * @param trimOffsets by log, the offset below which Baton has permitted deletion
    * @throws InvalidInputException if the directory belongs to another cluster or node ID
    */
@@ -43,6 +45,7 @@ public record VerifiedDisk(
       String clusterId,
       int nodeId,
       boolean isStale,
+      boolean expectsCheckpoint,
       Map<String, Long> trimOffsets)
       throws IOException {
     Optional<BrokerCheckpoint> checkpoint = BrokerCheckpoint.getFile(disk).readValue();
@@ -76,6 +79,7 @@ public record VerifiedDisk(
                           Math.max(recorded.start(), trimOffsets.getOrDefault(name, 0L)),
                           recorded.end()));
                 }))
+        .map(log -> checkpoint.isEmpty() && expectsCheckpoint ? markUnverified(log, disk) : log)
         .forEach(
             log -> logs.put(log.directory().getName(), isStale ? log.withDamage(STALE_DISK) : log));
     boolean hasValidProperties =
@@ -90,6 +94,19 @@ public record VerifiedDisk(
               "meta.properties is missing or invalid"));
     }
     return new VerifiedDisk(disk, checkpoint, isStale, hasValidProperties, logs);
+  }
+
+  /**
+   * Without a checkpoint, a log that was truncated between two batches looks complete. A crash can
+   * precede the first checkpoint, but damages none.
+   */
+  private static VerifiedLog markUnverified(VerifiedLog log, BrokerDirectory disk) {
+    if (log.state().hasDamage()) {
+      return log;
+    }
+    return Files.notExists(BrokerCheckpoint.getFile(disk).path())
+        ? log.withProblem(Integrity.UNCERTAIN, "broker-checkpoint is missing")
+        : log.withDamage("broker-checkpoint is damaged or unreadable");
   }
 
   /** A log without files or a checkpoint was either lost, or assigned just before a crash. */

@@ -23,7 +23,12 @@ record VerifiedLog(
   }
 
   VerifiedLog withDamage(String damage) {
-    return new VerifiedLog(directory, state.withDamage(damage), isUsable, lastSegmentBytes, epochs);
+    return withProblem(LogState.Integrity.DAMAGED, damage);
+  }
+
+  VerifiedLog withProblem(LogState.Integrity integrity, String problem) {
+    return new VerifiedLog(
+        directory, state.withProblem(integrity, problem), isUsable, lastSegmentBytes, epochs);
   }
 
   VerifiedLog requireTopic(String topicId) {

@@ -4,6 +4,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.Polling;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.engine.DiskCounter;
 import dev.baton.engine.LogServerSettings;
@@ -51,6 +52,7 @@ final class BrokerLauncher {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLauncher.class);
+  private static final long VERIFICATION_INTERVAL_MS = 5_000;
 
   private final LogServerSettings settings;
   private final NodeContext node;
@@ -60,12 +62,14 @@ final class BrokerLauncher {
   private final int nodeId;
   private final Uuid clusterId;
   private final SegmentTable table;
+  private final TopicLayout layout;
   private final BrokerPeers peers;
   private final RepairService repairs;
   private final FeatureGate features;
   private final RebootDetector reboots;
   private volatile List<String> startProblems = List.of();
   private volatile boolean isClosed;
+  private volatile long nextVerificationMs;
 
   /** Whether the log cluster has had nothing to lose at some time since the disk was verified. */
   private volatile boolean isClusterEmpty;
@@ -86,6 +90,7 @@ final class BrokerLauncher {
     clusterId =
         BrokerAddresses.deriveClusterId(node.cluster().awaitSettings(), settings.logCluster());
     table = new SegmentTable(node.cluster().metadata(), settings.logCluster());
+    layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
     peers =
         new BrokerPeers(
             node.cluster(),
@@ -102,10 +107,12 @@ final class BrokerLauncher {
   void startKafka() {
     try {
       startProblems = List.of("the log server is verifying its disk");
-      DiskRecovery recovery = verifyDisk();
+      DiskRecovery recovery = createRecovery();
       repairs.setPhase(new Phase.Verified(recovery));
-      repeatStep(() ->
-          recovery.repairMetadataLog(BrokerSettings.listVoterIds(settings), this::isRedundant));
+      repeatStep(
+          recovery,
+          () ->
+              recovery.repairMetadataLog(BrokerSettings.listVoterIds(settings), this::isRedundant));
       KafkaServer starting =
           new KafkaServer(
               BrokerSettings.createProperties(
@@ -183,30 +190,55 @@ final class BrokerLauncher {
         : startProblems;
   }
 
-  private DiskRecovery verifyDisk() throws IOException {
+  private DiskRecovery createRecovery() throws IOException {
     isClusterEmpty = LogServerStartup.retryUntilAvailable(this::checkClusterEmpty);
-    Map<Integer, PartitionSegments> partitions =
-        LogServerStartup.retryUntilAvailable(() -> Futures.awaitResult(table.readPartitions()));
-    TopicLayout layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
-    Map<String, Long> trimOffsets = new HashMap<>();
-    partitions.forEach((partition, segments) -> {
-      // A trial partition's logStart says nothing about the records of the log that it shares.
-      if (layout.getOwner(partition) == partition) {
-        trimOffsets.put(layout.getPartition(partition).toString(), segments.logStart());
-      }
-    });
     return new DiskRecovery(
-        VerifiedDisk.verifyDisk(disk, clusterId.toString(), nodeId, counter.isStale(), trimOffsets),
+        verifyDisk(),
         peers,
         nodeId,
         () -> isClusterEmpty,
         reboots::needsBothPeers,
-        log ->
-            partitions.keySet().stream()
-                .filter(partition -> layout.getPartition(partition).toString().equals(log))
-                .forEach(partition ->
-                    Futures.awaitResult(
-                        table.updatePartition(partition, PartitionSegments::withAcceptedLoss))));
+        this::recordAcceptedLoss);
+  }
+
+  private VerifiedDisk verifyDisk() throws IOException {
+    Map<String, Long> trimOffsets = new HashMap<>();
+    LogServerStartup.retryUntilAvailable(() -> Futures.awaitResult(table.readPartitions()))
+        .forEach((partition, segments) -> {
+          // A trial partition's logStart says nothing about the records of the log that it shares.
+          if (layout.getOwner(partition) == partition) {
+            trimOffsets.put(layout.getPartition(partition).toString(), segments.logStart());
+          }
+        });
+    VerifiedDisk verified =
+        VerifiedDisk.verifyDisk(
+            disk,
+            clusterId.toString(),
+            nodeId,
+            counter.isStale(),
+            features.isEnabled(Feature.KAFKA_CHECKPOINTS),
+            trimOffsets);
+    nextVerificationMs = ThreadEventLoop.readMonotonicMs() + VERIFICATION_INTERVAL_MS;
+    return verified;
+  }
+
+  /** What looked like damage may have been a transient read error. */
+  private void repeatVerificationIfDue(DiskRecovery recovery) {
+    if (recovery.hasUnrepairedDamage() && ThreadEventLoop.readMonotonicMs() >= nextVerificationMs) {
+      try {
+        recovery.replaceVerification(verifyDisk());
+      } catch (IOException e) {
+        LOG.warn("Cannot verify {} again: {}", disk.root(), e.toString());
+      }
+    }
+  }
+
+  private void recordAcceptedLoss(String log) {
+    for (int partition : Futures.awaitResult(table.readPartitions()).keySet()) {
+      if (layout.getPartition(partition).toString().equals(log)) {
+        Futures.awaitResult(table.updatePartition(partition, PartitionSegments::withAcceptedLoss));
+      }
+    }
   }
 
   /** Nothing needs the segments of a retired log cluster. Blocks. */
@@ -222,14 +254,16 @@ final class BrokerLauncher {
   private void startBroker(KafkaServer starting, DiskRecovery recovery) throws IOException {
     KafkaLogs logs = new KafkaLogs(starting, disk.topic(), nodeId);
     repairs.setPhase(new Phase.InQuorum(recovery, logs));
-    repeatStep(() -> {
-      // A fenced broker cannot become eligible for more partitions.
-      if (!Polling.waitUntil(5_000, () -> isClosed || starting.isBrokerFenced()) || isClosed) {
-        throw new UnavailableException(
-            "Kafka's controllers have no quorum, or another process runs as this broker");
-      }
-      recovery.repairPartitions(logs.listPartitions());
-    });
+    repeatStep(
+        recovery,
+        () -> {
+          // A fenced broker cannot become eligible for more partitions.
+          if (!Polling.waitUntil(5_000, () -> isClosed || starting.isBrokerFenced()) || isClosed) {
+            throw new UnavailableException(
+                "Kafka's controllers have no quorum, or another process runs as this broker");
+          }
+          recovery.repairPartitions(logs.listPartitions());
+        });
     BrokerCheckpoint recovered = recovery.finishRecovery();
     storeCheckpoint(recovered);
     counter.markRestored();
@@ -249,7 +283,7 @@ final class BrokerLauncher {
     reboots.recordBoot();
   }
 
-  private void repeatStep(Step step) {
+  private void repeatStep(DiskRecovery recovery, Step step) {
     LogServerStartup.retryUntilAvailable(() -> {
       requireOpen();
       try {
@@ -257,6 +291,7 @@ final class BrokerLauncher {
         return true;
       } catch (UnavailableException e) {
         startProblems = List.of("the log server cannot start: " + e.getMessage());
+        repeatVerificationIfDue(recovery);
         // An abandonment or a retirement ends the wait.
         if (!isClusterEmpty && checkClusterEmpty()) {
           isClusterEmpty = true;

@@ -106,7 +106,7 @@ class LogFilesTest {
     Files.write(
         BrokerCheckpoint.getFile(disk).path(),
         new StoredFormat("KCHK", 2).wrapPayload(new byte[0]));
-    assertThatThrownBy(() -> VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, Map.of()))
+    assertThatThrownBy(() -> VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, false, Map.of()))
         .isInstanceOf(UnsupportedVersionException.class);
   }
 
@@ -115,7 +115,7 @@ class LogFilesTest {
     Files.writeString(
         disk.getPropertiesFile(),
         "cluster.id=%1$s\ndirectory.id=%1$s\nnode.id=2\nversion=1\n".formatted(TOPIC_ID));
-    assertThatThrownBy(() -> VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, Map.of()))
+    assertThatThrownBy(() -> VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, false, Map.of()))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("belongs to broker 2");
   }
@@ -141,7 +141,7 @@ class LogFilesTest {
           snapshot);
     }
 
-    VerifiedDisk verified = VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, Map.of());
+    VerifiedDisk verified = VerifiedDisk.verifyDisk(disk, TOPIC_ID, 1, false, false, Map.of());
     assertThat(verified.getLog(LogDirectory.METADATA_LOG).state().integrity()).isEqualTo(expected);
     assertThat(metadataLog.listSnapshots()).hasSize(remainingCount);
   }

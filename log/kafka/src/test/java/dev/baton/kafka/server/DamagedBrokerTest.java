@@ -1,21 +1,14 @@
 package dev.baton.kafka.server;
 
 import static dev.baton.common.Futures.awaitResult;
-import static dev.baton.kafka.client.KafkaCalls.awaitReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
 import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
-import dev.baton.kafka.client.ClientSettings;
-import dev.baton.kafka.client.PeerSecurity;
-import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
-import dev.baton.log.segment.SegmentRecord;
-import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.node.NodeCondition;
 import java.io.DataOutputStream;
@@ -23,60 +16,17 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Each test damages the partitions of its own segments, and leaves all brokers in sync. */
-@Timeout(240)
-class DamagedBrokerTest {
-  private static final String TOPIC = "baton-blue-test";
-
-  @TempDir static Path directory;
-  private static TestBrokers brokers;
-  private static SegmentStore store;
-
-  private record Written(SegmentId id, List<SegmentRecord> records) {
-    void assertComplete() {
-      assertThat(awaitResult(store.fenceSegment(id))).isEqualTo(TestSegments.getEnd(records));
-      TestSegments.assertReadable(store, id, records);
-    }
-
-    Path getLog(int broker) {
-      return brokers.getDisk(broker).resolve("kafka", TOPIC + "-" + id.partition());
-    }
-
-    Path getFirstSegment(int broker) {
-      return getLog(broker).resolve("0".repeat(20) + ".log");
-    }
-  }
-
-  @BeforeAll
-  static void startBrokers() {
-    brokers = new TestBrokers(directory, new ClusterCredentials("secret", null));
-    brokers.startAllBrokers();
-    store = TestBrokers.waitUntilHealthy(brokers.openStore("blue", brokers.getAddress(), Map.of()));
-    TestBrokers.waitUntilInSync(store);
-  }
-
-  @AfterAll
-  static void stopBrokers() {
-    brokers.close();
-  }
-
+/** Brokers with damaged logs. */
+class DamagedBrokerTest extends BrokerFaultFixture {
   @Test
   void brokersThatAreAllDamagedInDifferentPartitionsRepairEachOther() throws IOException {
     List<Written> segments = Stream.generate(() -> writeSegment(5, 1_000)).limit(12).toList();
@@ -222,60 +172,6 @@ class DamagedBrokerTest {
       socket.setSoTimeout(20_000);
       new DataOutputStream(socket.getOutputStream()).writeInt(500_000);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
-    }
-  }
-
-  /** Each record is a batch of its own. */
-  private static Written writeSegment(int recordCount, int recordBytes) {
-    SegmentId id = TestSegments.createId();
-    SegmentAppender appender = awaitResult(store.createSegment(id));
-    return new Written(
-        id,
-        Stream.generate(() -> TestSegments.appendRecords(appender, 1, recordBytes).getFirst())
-            .limit(recordCount)
-            .toList());
-  }
-
-  private static int findLeader(Written segment) {
-    try (Admin admin =
-        new ClientSettings(
-                brokers.getAddress(),
-                PeerSecurity.createClientProperties(brokers.access.credentials()))
-            .createAdmin()) {
-      return awaitReply(admin.describeTopics(List.of(TOPIC)).allTopicNames())
-              .get(TOPIC)
-              .partitions()
-              .get(segment.id().partition())
-              .leader()
-              .id()
-          - 1;
-    }
-  }
-
-  private static void waitUntilRepaired() {
-    Conditions.waitUntil(
-        "no broker reports a condition", TestBrokers.TIMEOUT, () -> listConditions().isEmpty());
-    TestBrokers.waitUntilInSync(store);
-  }
-
-  private static List<NodeCondition> listConditions() {
-    return IntStream.range(0, 3)
-        .boxed()
-        .flatMap(broker -> brokers.getHealth(broker).listConditions().stream())
-        .toList();
-  }
-
-  private static void flipBit(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(file, bytes, StandardOpenOption.WRITE);
-  }
-
-  private static boolean hasContent(Path file, byte[] expected) {
-    try {
-      return Arrays.equals(Files.readAllBytes(file), expected);
-    } catch (IOException _) {
-      return false;
     }
   }
 }

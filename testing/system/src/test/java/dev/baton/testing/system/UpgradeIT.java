@@ -28,9 +28,8 @@ class UpgradeIT {
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
   private ContinuousSwitch switches;
 
-  /** A switch of 6ae9c69 to Kafka can delete unread records, so the changelog rules that out. */
   @ParameterizedTest
-  @CsvSource({"0.1.0, kafka", "6ae9c69, bookkeeper"})
+  @CsvSource({"0.1.0, kafka", "6ae9c69, kafka", "d2bc3f6c, kafka"})
   void keepsThePromisesThroughUpgradeDowngradeAndFinalization(String version, String engine)
       throws Exception {
     Release previous = new Release(cluster, version);
