@@ -11,6 +11,12 @@ public enum Feature {
   KAFKA_TRIALS(3),
 
   JOURNAL_INVENTORY(2),
+  /**
+   * A bookie stores the ledger ends that damage has spared, and the ledgers that it quarantines.
+   */
+  BOOKIE_REPAIR_STATE(4),
+  /** The extent of a Kafka segment records where an accepted loss begins. */
+  KAFKA_LOST_OFFSETS(4),
   RECORDED_DELETION(2),
 
   METADATA_IDENTITY(2),
