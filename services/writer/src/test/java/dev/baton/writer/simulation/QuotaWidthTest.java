@@ -2,8 +2,10 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
+import dev.baton.log.simulation.Impairment;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
 import dev.baton.metadata.Table;
@@ -28,6 +30,7 @@ class QuotaWidthTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, 3, 8, WriterLimits.DEFAULT);
   private final List<CompletableFuture<?>> acks = new ArrayList<>();
+  private String entryNode = "ingest-0";
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 8})
@@ -61,6 +64,29 @@ class QuotaWidthTest {
     assertThat(countAckedEvents()).isEqualTo((long) BATCH_SIZE * acks.size());
   }
 
+  @Test
+  @ExpectedFailure(bug = "K55", message = "events admitted during the cut")
+  void writersThatCannotReachEachOtherShareTheQuota() {
+    createEnvironment(3);
+    cluster
+        .network()
+        .addImpairment(
+            Impairment.ofCut(
+                (source, target) ->
+                    !source.equals(target)
+                        && source.startsWith("ingest-")
+                        && target.startsWith("ingest-"),
+                60_000));
+    entryNode = "reader-0";
+    cluster.startNode(entryNode);
+
+    sendBatches(3, 20_000, 30);
+
+    assertThat(countAckedEvents())
+        .as("events admitted during the cut")
+        .isLessThanOrEqualTo(35 * QUOTA);
+  }
+
   private void createEnvironment(int width) {
     cluster.putEntry(
         Tables.ENVIRONMENTS,
@@ -78,7 +104,7 @@ class QuotaWidthTest {
           new Batch(new BatchId(1, acks.size()), ENVIRONMENT_ID, BATCH_SIZE, new byte[10]);
       acks.add(
           cluster
-              .getNode("ingest-0")
+              .getNode(entryNode)
               .log()
               .appendBatch(simulation.random().nextInt(width), batch, 5_000));
       simulation.advanceTime(Math.ceilDiv(1_000L * BATCH_SIZE, eventsPerSecond));

@@ -1,0 +1,123 @@
+package dev.baton.writer.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.ExpectedFailure;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.simulation.Impairment;
+import dev.baton.log.simulation.SimulatedLogCluster.Fault;
+import dev.baton.log.simulation.SimulatedProcess;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.log.write.WriterLimits;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+
+/** A queue on a full link is load, and no fault of a writer or a log cluster. */
+class FullLinkTest {
+  private static final int PARTITION_COUNT = 48;
+  private static final int BATCH_BYTES = 3_000;
+  private static final int STEADY_INTERVAL_MS = 10;
+
+  private static final long HEADER_BYTES = 100;
+
+  /** A batch has three copies. */
+  private static final int LOG_BYTES_PER_MS = 3 * BATCH_BYTES / STEADY_INTERVAL_MS;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, PARTITION_COUNT, WriterLimits.DEFAULT);
+  private final Workload workload = new Workload(cluster);
+
+  @Test
+  @ExpectedFailure(bug = "history-2", message = "remedies after the surge")
+  void surgeCausesNoRemedy() {
+    startSteadyLoad(1.5);
+    sendBatches(STEADY_INTERVAL_MS / 2, 20_000);
+
+    assertThat(countRemedies()).as("remedies after the surge").isZero();
+  }
+
+  /** The transfers stand for a returning zone's repair, which reads from the two other zones. */
+  @Test
+  @ExpectedFailure(bug = "history-3", message = "remedies during the catch-up")
+  void catchUpOfAZoneCausesNoRemedy() {
+    startSteadyLoad(1.5);
+    SimulatedProcess reader = cluster.getNode("reader-0").process();
+    for (int step = 0; step < 200; step++) {
+      for (String source : List.of("ingest-0", "ingest-2")) {
+        var _ =
+            cluster.network().call(reader, source, 60_000, () -> completedFuture(new byte[60_000]));
+      }
+      sendBatches(STEADY_INTERVAL_MS, 100);
+    }
+
+    assertThat(countRemedies()).as("remedies during the catch-up").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "history-4", message = "takeovers among healthy nodes")
+  void backlogOfAnEvacuationCausesNoTakeover() {
+    simulation.advanceTime(2_000);
+    for (int partition = 0; partition < 0.7 * PARTITION_COUNT; partition++) {
+      cluster.sendHandoff(partition, "green", List.of());
+    }
+    startSteadyLoad(1.1);
+    cluster.getLogCluster("green").setFault(Fault.FROZEN);
+    sendBatches(STEADY_INTERVAL_MS, 30_000);
+
+    assertThat(cluster.countAcquisitions("take_over")).as("takeovers among healthy nodes").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K52", message = "evacuations between slow clusters")
+  void twoUndersizedLogClustersExchangeNoPartitionRepeatedly() {
+    simulation.advanceTime(2_000);
+    SimulatedCluster.LOG_CLUSTERS.forEach(
+        name -> limitLinks((_, target) -> target.equals(name), 0.4 * LOG_BYTES_PER_MS));
+    sendBatches(STEADY_INTERVAL_MS, 60_000);
+
+    assertThat(cluster.countAcquisitions("evacuate"))
+        .as("evacuations between slow clusters")
+        .isLessThanOrEqualTo(PARTITION_COUNT);
+  }
+
+  /** Limits each ingest node to a multiple of what the steady load makes it send. */
+  private void startSteadyLoad(double capacityFactor) {
+    simulation.advanceTime(2_000);
+    Map<String, Long> sentBytes = new HashMap<>();
+    cluster
+        .network()
+        .setTrafficListener((source, target, bytes) ->
+            sentBytes.merge(source, source.equals(target) ? 0 : HEADER_BYTES + bytes, Long::sum));
+    sendBatches(STEADY_INTERVAL_MS, 10_000);
+    for (String name : cluster.ingestNames()) {
+      limitLinks(
+          (source, target) -> source.equals(name) && !target.equals(name),
+          capacityFactor * sentBytes.get(name) / 10_000);
+    }
+    sendBatches(STEADY_INTERVAL_MS, 10_000);
+    assertThat(countRemedies()).as("remedies at the steady load").isZero();
+  }
+
+  private void limitLinks(BiPredicate<String, String> links, double bytesPerMs) {
+    cluster.network().addImpairment(Impairment.ofBandwidth(links, Long.MAX_VALUE, bytesPerMs));
+  }
+
+  private void sendBatches(int intervalMs, int durationMs) {
+    for (int index = 0; index < durationMs / intervalMs; index++) {
+      PartitionedLog log = cluster.getNode(simulation.drawElement(cluster.ingestNames())).log();
+      workload
+          .history()
+          .sendNewBatch(log, simulation.random().nextInt(PARTITION_COUNT), BATCH_BYTES);
+      simulation.advanceTime(intervalMs);
+    }
+  }
+
+  private long countRemedies() {
+    return cluster.countAcquisitions("take_over") + cluster.countAcquisitions("evacuate");
+  }
+}
