@@ -82,6 +82,10 @@ public enum Feature {
 
   /** A user's consumer has a random ID in its checkpoint and in its registration. */
   OUTPUT_IDS(4),
+  HIDDEN_ATTRIBUTES(4),
+
+  /** Controllers ping each other, and two avoid a leader whose links lose packets. */
+  CONTROLLER_PINGS(4),
   PACKED_STATUS(3),
 
   /** Replicas tell writers how far they have read. */
