@@ -2,6 +2,7 @@ package dev.baton.jobs;
 
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.Service;
@@ -14,6 +15,7 @@ import dev.baton.jobs.node.JobContext;
 import dev.baton.jobs.node.JobLimits;
 import dev.baton.jobs.node.JobNode;
 import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.PartitionedLog;
@@ -31,6 +33,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -84,6 +87,10 @@ public final class JobService {
                 () -> WallClocks.readControllerClocks(cluster.rpc(), nodes.listValues()),
                 new RelayingSender(localSender, () -> listRelays(node, features, nodes)),
                 cluster.meters()));
+    JobStateFile stateFile = new JobStateFile(node.dataDirectory(), cluster.awaitSettings());
+    stateFile
+        .readState()
+        .ifPresent(snapshot -> jobNode.importState(snapshot, stateFile::deleteState));
     node.rpc().addMethod(RuleStatus.METHOD, jobNode::readStatuses);
     node.rpc().addMethod(JobStateSequences.METHOD, _ -> jobNode.readStateSequence());
     node.rpc()
@@ -112,7 +119,12 @@ public final class JobService {
             "Upper bound on the age of an acked event that the jobs have not counted, on this node's partitions")
         .register(cluster.meters());
     return () -> {
+      CompletableFuture<Optional<JobRecord.Snapshot>> state = jobNode.exportState();
       jobNode.close();
+      // The snapshot loop orders this after the deletion of the previous file.
+      Futures.awaitResult(
+          state.thenAcceptAsync(
+              snapshot -> snapshot.ifPresent(stateFile::writeState), snapshotLoop));
       // The loops run the tasks that close the cursors before they stop.
       loop.execute(() -> workerLoops.forEach(ThreadEventLoop::close));
       loop.close();

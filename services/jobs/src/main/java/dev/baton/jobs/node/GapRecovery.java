@@ -27,6 +27,7 @@ final class GapRecovery {
   private final JobContext context;
   private byte @Nullable [] survivingState;
   private long survivingSequence;
+  private Runnable onRecovered = () -> {};
   private volatile boolean isWaitingForPeer;
   private OptionalLong nextAttemptMs = OptionalLong.empty();
 
@@ -40,6 +41,22 @@ final class GapRecovery {
       survivingState = JobCodec.encodeSnapshot(follower.state().toSnapshot());
       survivingSequence = follower.getStateSequence();
     }
+  }
+
+  /** Keeps the state of an earlier process. {@code onRecovered} runs once it is not needed. */
+  void importState(JobRecord.Snapshot snapshot, Runnable onRecovered) {
+    this.onRecovered = onRecovered;
+    if (snapshot.recordCount() > survivingSequence) {
+      survivingState = snapshot.state();
+      survivingSequence = snapshot.recordCount();
+    }
+  }
+
+  /** The result replaces the imported state, whose callback must therefore not run any more. */
+  Optional<JobRecord.Snapshot> exportState() {
+    onRecovered = () -> {};
+    return Optional.ofNullable(survivingState)
+        .map(state -> new JobRecord.Snapshot(survivingSequence, state));
   }
 
   /** Returns the sequence at which the saved state ends, or 0 without one. */
@@ -57,6 +74,8 @@ final class GapRecovery {
 
   void runDueSteps(StateFollower follower) {
     if (follower.isRecovered()) {
+      onRecovered.run();
+      onRecovered = () -> {};
       isWaitingForPeer = false;
       survivingState = null;
       survivingSequence = 0;

@@ -35,9 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One job node. It follows the system partition, and runs the workers, evaluations and coordinator
- * that the placements give it. It stores nothing locally: when the log was trimmed past one of its
- * readers, it recovers from the latest snapshot as it does at its start. Public methods are
- * thread-safe.
+ * that the placements give it. When the log was trimmed past one of its readers, it recovers from
+ * the latest snapshot as it does at its start. Public methods are thread-safe.
  */
 public final class JobNode implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(JobNode.class);
@@ -90,6 +89,24 @@ public final class JobNode implements Service {
                 session == null ? 0 : session.follower.getStateSequence(),
                 gapRecovery.getSurvivingSequence()),
         loop);
+  }
+
+  /** Returns the most recent state that this node has, for {@link #importState} after a restart. */
+  public CompletableFuture<Optional<JobRecord.Snapshot>> exportState() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (session != null) {
+            gapRecovery.saveState(session.follower);
+          }
+          return gapRecovery.exportState();
+        },
+        loop);
+  }
+
+  /** {@code onRecovered} runs on the snapshot loop once {@code snapshot} is not needed any more. */
+  public void importState(JobRecord.Snapshot snapshot, Runnable onRecovered) {
+    loop.execute(
+        () -> gapRecovery.importState(snapshot, () -> context.snapshotLoop().execute(onRecovered)));
   }
 
   /** Fails as unavailable unless this node's copy of the state is fresh. */

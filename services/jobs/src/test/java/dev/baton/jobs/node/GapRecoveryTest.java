@@ -155,6 +155,18 @@ class GapRecoveryTest {
     assertThat(cluster.listNotifications("firing")).as("notifications across the loss").hasSize(2);
   }
 
+  @Test
+  void gracefulRestartsKeepTheState() {
+    cluster.nodesWithoutLog.addAll(NODE_NAMES);
+    NODE_NAMES.forEach(cluster::restartNodeGracefully);
+    NODE_NAMES.forEach(cluster::restartNodeGracefully);
+    cluster.abandonLog();
+    cluster.nodesWithoutLog.clear();
+    simulation.advanceTime(30_000);
+
+    assertCount("job-1", 10);
+  }
+
   private void assertIncomplete() {
     assertThat(cluster.readStatus("job-1", "count").map(RuleStatus::computeState))
         .contains(RuleStatus.State.INCOMPLETE);

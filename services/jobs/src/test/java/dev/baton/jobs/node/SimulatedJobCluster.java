@@ -12,6 +12,7 @@ import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.state.DeferredRange;
+import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.Checkpoint;
@@ -196,6 +197,13 @@ final class SimulatedJobCluster {
   void skipTime(long durationMs) {
     shiftAllWallClocks(durationMs);
     NODE_NAMES.forEach(this::restartNode);
+  }
+
+  void restartNodeGracefully(String name) {
+    CompletableFuture<Optional<JobRecord.Snapshot>> state = nodes.get(name).exportState();
+    simulation.advanceUntil(10_000, state::isDone);
+    restartNode(name);
+    state.resultNow().ifPresent(snapshot -> nodes.get(name).importState(snapshot, () -> {}));
   }
 
   void assignPartition(int partition, String nodeName) {
