@@ -10,6 +10,7 @@ wait for 15 more flushes, and the limit would never apply. So the measurement ma
 
 A cluster with any size limit writes each urgent flush once more, at the priority of merges. Until then those files do not count, so a node that lacks CPU can exceed its limit by them.
 
-A model reviewing the fix saw that a full disk would then never recover: it has no space for that merge, so the limit would never count the file. Such a file is now merged in memory, only to learn its size.
+A model testing the fix showed (storefix-5) that a full disk then never recovered: it has no space for that merge, so the limit would never count the file. Such a file is now merged in memory, only to learn its size.
+That step goes before the merges of groups, and does not wait for the end of a backlog, because on a full disk neither ever finishes.
 
 Tests: `RetentionEvidenceTest.urgentFlushCountsWithItsMergedSize`, and its variant for a full disk. Each failed before its fix.

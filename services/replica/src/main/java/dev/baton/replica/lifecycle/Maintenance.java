@@ -183,16 +183,26 @@ final class Maintenance {
       return Optional.empty();
     }
     ShardFiles shard = replica.files();
+    // A size limit waits for this, and a backlog may in turn wait for the space that it frees.
+    Optional<FileInfo> unmerged = shard.findUnmergedFile();
+    if (unmerged.isPresent()) {
+      return Optional.of(
+          new PlannedRewrite(
+              shard,
+              countFlushedFiles(files),
+              merger -> runBatchMerge(shard, unmerged.get(), merger)));
+    }
     List<FileInfo> inputs = selectInputs(shard.partition(), files, policy);
-    Optional<Rewrite> merge =
-        inputs.isEmpty()
-            ? shard.findUnmergedFile().map(file -> merger -> runBatchMerge(shard, file, merger))
-            : Optional.of(merger -> runMerge(shard, inputs, merger));
-    return merge
-        .map(rewrite ->
+    return inputs.isEmpty()
+            || (replica.hasBacklog() && countFlushedFiles(files) < MAX_DEFERRED_FILE_COUNT)
+        ? Optional.empty()
+        : Optional.of(
             new PlannedRewrite(
-                shard, files.stream().filter(file -> file.content().level() == 0).count(), rewrite))
-        .filter(planned -> !replica.hasBacklog() || planned.priority() >= MAX_DEFERRED_FILE_COUNT);
+                shard, countFlushedFiles(files), merger -> runMerge(shard, inputs, merger)));
+  }
+
+  private static long countFlushedFiles(List<FileInfo> files) {
+    return files.stream().filter(file -> file.content().level() == 0).count();
   }
 
   /** Selects anew only after a commit has changed the shard's files. */

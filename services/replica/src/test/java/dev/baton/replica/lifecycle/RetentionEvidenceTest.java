@@ -119,15 +119,23 @@ class RetentionEvidenceTest extends ReplicaScenario {
     assertThat(countEvents(node)).isEqualTo(400);
   }
 
-  @Test
-  void urgentFlushCountsWithItsMergedSizeIfTheDiskHasNoSpaceForTheMerge() {
+  /** Sixteen files are a group, whose merge fails too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14})
+  void urgentFlushCountsWithItsMergedSizeIfTheDiskHasNoSpaceForTheMerge(int otherFileCount) {
     SimulatedQueryNode node = startPlacedNode(UNLIMITED);
     restartNode(node, () -> node.bufferBytes = 1 << 20);
+    for (int flush = 0; flush < otherFileCount; flush++) {
+      TestEvents.appendEvents(log, 0, ENVIRONMENT + 1, 1);
+      simulation.advanceTime(20_000);
+    }
     appendBatches(1, 1_000, 16_000);
+    node.areMergesBlocked = true;
     appendBatches(400, 1, 0);
     log.startEpoch(0);
     simulation.advanceTime(20_000);
     node.disk.setUsableBytes(4 << 20);
+    node.areMergesBlocked = false;
 
     limitStoredBytes(20_000);
     simulation.advanceTime(60_000);
