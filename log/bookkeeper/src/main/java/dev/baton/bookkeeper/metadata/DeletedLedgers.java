@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 public record DeletedLedgers(List<Long> ledgerIds) {
   static final DeletedLedgers EMPTY = new DeletedLedgers(List.of());
 
-  /** A bookie that misses more deletions of one partition quarantines its older ledgers. */
+  /** A bookie that misses more deletions of one partition must infer the older ones. */
   private static final int MAX_LEDGER_COUNT = 256;
 
   public static Table<DeletedLedgers> getTable(String logCluster) {
@@ -19,6 +19,11 @@ public record DeletedLedgers(List<Long> ledgerIds) {
   /** All trial segments share one key. */
   static String toKey(SegmentId segment) {
     return Table.formatKey(Math.max(-1, segment.partition()));
+  }
+
+  /** Returns whether older tombstones may have been dropped. */
+  public boolean reachesLimit() {
+    return ledgerIds.size() >= MAX_LEDGER_COUNT;
   }
 
   DeletedLedgers withLedger(long ledgerId) {

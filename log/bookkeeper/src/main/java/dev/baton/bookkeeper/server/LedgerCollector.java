@@ -21,6 +21,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * not mention: that one stays stored and readable. One thread runs it.
  */
 final class LedgerCollector {
+  /** {@code quarantinedIds} is absent until the feature level permits it. */
+  record StoredIds(Set<Long> ledgerIds, @Nullable Set<Long> quarantinedIds) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(LedgerCollector.class);
 
   /** The caches may lag a creation or a deletion. */
@@ -45,9 +51,9 @@ final class LedgerCollector {
   private final Map<Long, Integer> unknownPassCounts = new HashMap<>();
 
   /** Keeps each tombstone for as long as a journal file has entries of its ledger. */
-  private final JsonFile<DeletedLedgers> tombstoneFile;
+  private final JsonFile<StoredIds> tombstoneFile;
 
-  private Set<Long> knownDeletedIds;
+  private StoredIds stored;
   private boolean hasTombstoneFile;
   private volatile List<Long> quarantinedIds = List.of();
 
@@ -69,9 +75,8 @@ final class LedgerCollector {
         new JsonFile<>(
             disk.getDirectory().resolve("deleted-ledgers"),
             new StoredFormat("BDEL", 1),
-            DeletedLedgers.class);
-    knownDeletedIds =
-        Set.copyOf(tombstoneFile.readValue().map(DeletedLedgers::ledgerIds).orElse(List.of()));
+            StoredIds.class);
+    stored = tombstoneFile.readValue().orElse(new StoredIds(Set.of(), null));
     hasTombstoneFile = Files.exists(tombstoneFile.path());
   }
 
@@ -81,7 +86,7 @@ final class LedgerCollector {
     Set<Long> localIds = new HashSet<>(storage.listLedgerIdsOnDisk());
     localIds.addAll(storage.listLedgerIds());
     localIds.addAll(guard.listLedgerIds());
-    Set<Long> deletedIds = new HashSet<>(knownDeletedIds);
+    Set<Long> deletedIds = new HashSet<>(stored.ledgerIds());
     tombstones.listValues().forEach(entry -> deletedIds.addAll(entry.ledgerIds()));
     deletedIds.retainAll(localIds);
     localIds.removeAll(deletedIds);
@@ -93,6 +98,12 @@ final class LedgerCollector {
       deletedIds.addAll(inferDeletions(localIds));
       localIds.removeAll(deletedIds);
     }
+    Set<Long> missedIds = selectMissedDeletions(localIds);
+    if (!missedIds.isEmpty()) {
+      deletedIds.addAll(inferDeletions(missedIds));
+      localIds.removeAll(deletedIds);
+    }
+
     for (long ledgerId : deletedIds) {
       guard.deleteLedger(ledgerId);
       storage.deleteLedger(ledgerId);
@@ -103,11 +114,17 @@ final class LedgerCollector {
           .ifPresent(ledger -> storage.trimLedger(ledgerId, ledger.trimOffset()));
     }
     updateQuarantine(localIds);
-    if (areDeletionsRecorded && !(hasTombstoneFile && deletedIds.equals(knownDeletedIds))) {
-      tombstoneFile.writeValue(new DeletedLedgers(List.copyOf(deletedIds)));
+    StoredIds current =
+        new StoredIds(
+            deletedIds,
+            features.isEnabled(Feature.BOOKIE_REPAIR_STATE)
+                ? Set.copyOf(unknownPassCounts.keySet())
+                : null);
+    if (areDeletionsRecorded && !(hasTombstoneFile && current.equals(stored))) {
+      tombstoneFile.writeValue(current);
       hasTombstoneFile = true;
     }
-    knownDeletedIds = deletedIds;
+    stored = current;
   }
 
   List<Long> listQuarantinedIds() {
@@ -115,7 +132,24 @@ final class LedgerCollector {
   }
 
   /**
-   * Feature level 1 has no tombstones. There a ledger counts as deleted if it has no record, the
+   * Returns the ledgers that vanished since the last pass, if their tombstones may have been
+   * dropped. Those that a restore of the metadata has forgotten are quarantined first, and stay so.
+   */
+  private Set<Long> selectMissedDeletions(Set<Long> localIds) {
+    Set<Long> previousIds = stored.quarantinedIds();
+    if (previousIds == null
+        || disk.isMetadataRestored()
+        || disk.isStale()
+        || tombstones.listValues().stream().noneMatch(DeletedLedgers::reachesLimit)) {
+      return Set.of();
+    }
+    return localIds.stream()
+        .filter(id -> isUnknown(id) && !previousIds.contains(id))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Without a tombstone, as at feature level 1, a ledger counts as deleted if it has no record, the
    * routes of all partitions retain only other segments, and the metadata has this disk's latest
    * count, so that it is not older than the ledger.
    */
@@ -132,17 +166,17 @@ final class LedgerCollector {
     }
     routes.stream()
         .flatMap(route -> route.value().segments().stream())
-        .forEach(segment -> absentIds.remove(LedgerRecord.toLedgerId(segment.id())));
+        .flatMap(segment ->
+            segment.copy() == null
+                ? Stream.of(segment.id())
+                : Stream.of(segment.id(), segment.copy().id()))
+        .forEach(id -> absentIds.remove(LedgerRecord.toLedgerId(id)));
     disk.advanceCount();
     return absentIds;
   }
 
   private void updateQuarantine(Set<Long> localIds) {
-    List<Long> unknownIds =
-        localIds.stream()
-            .filter(id -> !isListed(id) && storage.getLastOffset(id) >= 0)
-            .sorted()
-            .toList();
+    List<Long> unknownIds = localIds.stream().filter(this::isUnknown).sorted().toList();
     unknownPassCounts.keySet().retainAll(Set.copyOf(unknownIds));
     unknownIds.forEach(id -> unknownPassCounts.merge(id, 1, Integer::sum));
     List<Long> reportedIds =
@@ -153,6 +187,10 @@ final class LedgerCollector {
       LOG.warn("Keeping ledgers that the metadata neither lists nor has deleted: {}", reportedIds);
     }
     quarantinedIds = reportedIds;
+  }
+
+  private boolean isUnknown(long ledgerId) {
+    return !isListed(ledgerId) && storage.getLastOffset(ledgerId) >= 0;
   }
 
   private boolean isListed(long ledgerId) {

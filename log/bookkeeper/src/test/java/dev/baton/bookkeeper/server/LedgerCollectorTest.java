@@ -16,6 +16,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeCondition.Kind;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LedgerCollectorTest extends BookieFaultFixture {
@@ -30,6 +31,26 @@ class LedgerCollectorTest extends BookieFaultFixture {
     bookies.stopBookie(0);
     bookies.startBookie(0);
     assertQuarantined(id);
+  }
+
+  @Test
+  void deletesALedgerWhoseTombstoneWasDroppedAndKeepsAnEarlierQuarantine() {
+    bookies.stopBookie(2);
+    appendRecords(5);
+    SegmentId deletedId = TestSegments.createId();
+    TestSegments.appendRecords(awaitResult(otherStore.createSegment(deletedId)), 5, 100);
+    storeRoute(TestSegments.createId());
+    removeRecord(id);
+    assertQuarantined(id);
+    bookies.stopBookie(0);
+    removeRecord(deletedId);
+    DeletedLedgers later = new DeletedLedgers(LongStream.range(2, 258).boxed().toList());
+    bookies.metadata.updateEntry(DeletedLedgers.getTable("blue"), "0", _ -> later).join();
+
+    bookies.startBookie(0);
+
+    assertQuarantined(id);
+    assertThat(isStored(deletedId)).isFalse();
   }
 
   @Test
