@@ -128,6 +128,16 @@ public final class DiskCounter {
     return isMetadataRestored;
   }
 
+  /** Returns the count in the metadata. On a stale disk it changes only at a start. */
+  public long getCount() {
+    return recorded.count();
+  }
+
+  /** Returns whether the disk is stale, and the previous process ended with {@code count}. */
+  public boolean followsStaleCount(long count) {
+    return isStale && recorded.count() == count + INCARNATION_STEP;
+  }
+
   /** Records durably that the disk has lost writes although its count was current. */
   public synchronized void markStale() {
     isStale = true;

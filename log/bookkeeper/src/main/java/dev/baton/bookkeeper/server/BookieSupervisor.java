@@ -93,7 +93,12 @@ public final class BookieSupervisor implements Service {
   @Override
   public void close() {
     checker.close();
+    boolean isHealthy =
+        state instanceof Running running && running.bookie().findFailure().isEmpty();
     stopBookie("the log server is stopping", Long.MAX_VALUE);
+    if (isHealthy) {
+      disk.recordCleanStop();
+    }
   }
 
   private State startBookie() {
@@ -152,10 +157,16 @@ public final class BookieSupervisor implements Service {
       case Running _ when !diskSpace.isWritable() ->
           List.of("the disk is full, so the log server refuses appends");
       case Running running ->
-          running.bookie().hasCaughtUp()
-              ? List.of()
-              : List.of("the log server is catching up with its peers");
+          running.bookie().hasCaughtUp() ? List.of() : List.of(describeCatchUp());
     };
+  }
+
+  private String describeCatchUp() {
+    return "the log server is catching up with its peers"
+        + (disk.isIntact() && disk.needsBothPeers()
+            ? "; its machine has rebooted, so each open segment needs both of them, or \"baton log-cluster abandon %s\" if one cannot return"
+                .formatted(settings.logCluster())
+            : "");
   }
 
   private List<NodeCondition> listConditions() {

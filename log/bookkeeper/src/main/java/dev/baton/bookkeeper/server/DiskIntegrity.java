@@ -18,11 +18,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each entry that it helped to confirm is also on one of its two peers. The {@link DiskCounter}
  * lags the appends, so a restored copy of the directory may lack entries although its count is
- * current. If the disk is not intact, and for a while after a reboot, the bookie needs an answer
- * from both peers, and on a stale disk it needs both to have kept theirs. One thread at a time may
- * change it.
+ * current. If the disk is not intact, and after a reboot, the bookie needs an answer from both
+ * peers, and on a stale disk it needs both to have kept theirs. One thread at a time may change it.
  *
  * <p>A disk that was intact until damage was found still knows the end of each ledger whose last
  * entry follows that damage. Such a ledger is repaired entry by entry, whatever its peers have
@@ -59,8 +57,7 @@ final class DiskIntegrity {
   private volatile boolean isIntact;
   private volatile Optional<String> lossDescription = Optional.empty();
 
-  /** By ledger ID, the ends that no loss since the disk was intact can have shortened. */
-  private volatile Map<Long, Long> knownEnds = Map.of();
+  private final SparedEnds sparedEnds;
 
   /** Blocks for the metadata. The bookie must acknowledge nothing before this returns. */
   DiskIntegrity(NodeContext node, String logCluster) {
@@ -77,6 +74,8 @@ final class DiskIntegrity {
     counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
     reboots = new RebootDetector(directory, node.cluster().watchFeatures());
     isIntact = !counter.isStale() && hasOriginalSentinel();
+    sparedEnds = new SparedEnds(directory, counter, node.cluster().watchFeatures());
+    findSentinel().ifPresent(isIntact ? sparedEnds::markIntact : sparedEnds::loadEnds);
     // A predecessor on another disk runs until the counter fences it.
     predecessorStopMs =
         ThreadEventLoop.readMonotonicMs()
@@ -94,7 +93,7 @@ final class DiskIntegrity {
    * for a read error that is still new, so that the start is repeated before it overwrites the
    * inventory.
    */
-  void recordLoss(EntryLoss loss) throws IOException {
+  void recordLoss(EntryLoss loss, Set<Long> ledgerIds) throws IOException {
     if (loss.evidence() == Evidence.READ_ERROR) {
       long nowMs = ThreadEventLoop.readMonotonicMs();
       readRetryEndMs = Math.min(readRetryEndMs, nowMs + READ_RETRY_MS);
@@ -109,17 +108,14 @@ final class DiskIntegrity {
       LOG.warn("The journal may lack acknowledged entries: {}", loss.description());
       lossDescription = Optional.of(loss.description());
     }
-    Map<Long, Long> ends = new HashMap<>(loss.unaffectedEnds());
-    if (!isIntact) {
-      ends.keySet().retainAll(knownEnds.keySet());
-    }
-    knownEnds = ends;
+    sparedEnds.deleteFile();
     isIntact = false;
     Files.deleteIfExists(identityFile);
     DurableFiles.syncPath(directory);
     if (isProven) {
       counter.markStale();
     }
+    sparedEnds.recordLoss(loss, ledgerIds);
   }
 
   /** Describes the last loss, until the disk is restored. */
@@ -165,12 +161,12 @@ final class DiskIntegrity {
 
   /**
    * Returns a lower bound of the ledger's limbo, if the ends of {@code peers} complete it. With a
-   * known end, the bookie has acknowledged nothing above it, so the peers' disks may be stale.
+   * known end, the bookie has lost nothing above it, so the peers' disks may be stale.
    */
   OptionalLong findOwnBound(long ledgerId, List<BookieStatus> peers) {
-    Long knownEnd = knownEnds.get(ledgerId);
-    if (knownEnd != null && peers.size() == LedgerRecord.COPY_COUNT - 1) {
-      return OptionalLong.of(knownEnd);
+    OptionalLong knownEnd = sparedEnds.findEnd(ledgerId);
+    if (knownEnd.isPresent() && peers.size() == LedgerRecord.COPY_COUNT - 1) {
+      return knownEnd;
     }
     return canProveEntryAbsent(peers) ? OptionalLong.of(0) : OptionalLong.empty();
   }
@@ -183,7 +179,8 @@ final class DiskIntegrity {
       DurableFiles.replaceFile(identityFile, readSentinelIdentity());
       counter.markRestored();
       isIntact = true;
-      knownEnds = Map.of();
+      sparedEnds.markIntact(new String(readSentinelIdentity(), UTF_8));
+      sparedEnds.deleteFile();
       lossDescription = Optional.empty();
     }
     readRetryEndMs = Long.MAX_VALUE;
@@ -194,6 +191,18 @@ final class DiskIntegrity {
   /** Makes every earlier copy of the disk stale. Blocks. */
   void advanceCount() {
     counter.advanceCount();
+  }
+
+  void recordCleanStop() {
+    reboots.recordCleanStop();
+  }
+
+  private Optional<String> findSentinel() {
+    try {
+      return Optional.of(new String(readSentinelIdentity(), UTF_8));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   private boolean hasOriginalSentinel() {

@@ -90,7 +90,10 @@ final class EmbeddedBookie implements Service {
     try {
       storage =
           new EntryStore(
-              disk.getDirectory().resolve("journal"), bufferBytes, features, disk::recordLoss);
+              disk.getDirectory().resolve("journal"),
+              bufferBytes,
+              features,
+              loss -> disk.recordLoss(loss, guard.listLedgerIds()));
     } catch (IOException e) {
       throw new UnavailableException(
           "cannot load the journal in " + disk.getDirectory() + ": " + e, e);

@@ -117,6 +117,24 @@ class DamagedBookieTest extends BookieFaultFixture {
     assertServesAlone(0, appended);
   }
 
+  @Test
+  void twoBookiesRepairDifferentRecordsAlthoughBothRestartDuringTheRepair() throws Exception {
+    bookies.stopBookie(2);
+    List<SegmentRecord> appended = appendRecords(20);
+    IntStream.range(0, 2).forEach(bookies::stopBookie);
+    for (int index = 0; index < 2; index++) {
+      Files.delete(bookies.getDisk(index).resolve(INDEX));
+      damageRecord(index, appended.get(5 + 7 * index), FileDamage.FLIP_BIT);
+      bookies.startBookie(index);
+      bookies.stopBookie(index);
+    }
+
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+
+    assertThat(fenceWithRetries()).isEqualTo(20);
+    assertServesAlone(0, appended);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {18, 19})
   void onlyAnOperatorEndsASegmentBeforeARecordWithoutACopy(int index) throws Exception {

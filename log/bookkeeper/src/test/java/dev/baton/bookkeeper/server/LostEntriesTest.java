@@ -9,7 +9,9 @@ import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.Conditions;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.JsonFile;
+import dev.baton.common.Polling;
 import dev.baton.common.StoredFormat;
 import dev.baton.log.LostRecordsException;
 import dev.baton.log.segment.HealthCheck;
@@ -157,6 +159,23 @@ class LostEntriesTest extends BookieFaultFixture {
   }
 
   @Test
+  @ExpectedFailure(bug = "K1", message = "the end of the fenced segment")
+  void rollbackWithoutARebootCannotShortenASegment() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    long end = TestSegments.getEnd(appendAroundDiskCopy(oldDisk));
+    rollBackJournal(oldDisk);
+    bookies.stopBookie(0);
+    bookies.startBookie(2);
+    bookies.startBookie(1);
+    Polling.waitUntil(
+        TestBookies.TIMEOUT.toMillis(),
+        () -> otherStore.fenceSegment(id).handle((_, failure) -> failure == null).join());
+    bookies.startBookie(0);
+
+    assertThat(fenceWithRetries()).as("the end of the fenced segment").isEqualTo(end);
+  }
+
+  @Test
   void openSegmentRegainsItsThirdCopyAfterDowntimeAndAfterAWipe() throws IOException {
     List<SegmentRecord> appended = new ArrayList<>(appendRecords(100));
     bookies.stopBookie(2);
@@ -209,6 +228,23 @@ class LostEntriesTest extends BookieFaultFixture {
     appended.addAll(appendRecords(10));
     bookies.stopBookie(1);
     return appended;
+  }
+
+  /** Like a block-level snapshot of the last second, it keeps the sentinel and the count. */
+  private void rollBackJournal(Path oldDisk) throws IOException {
+    Path target = bookies.getDisk(1).resolve("bookie");
+    FileUtils.deleteDirectory(target.resolve("journal").toFile());
+    for (String name : List.of("journal", "journal-manifest", "journal-tail")) {
+      Files.move(
+          oldDisk.resolve("bookie", name),
+          target.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    // The snapshot is of a running server, as bookie 0 still is.
+    Files.copy(
+        bookies.getDisk(0).resolve("bookie/boot-id"),
+        target.resolve("boot-id"),
+        StandardCopyOption.REPLACE_EXISTING);
   }
 
   /** Bookie 0 has the records, bookie 1 has lost them, and bookie 2 never had them. */
