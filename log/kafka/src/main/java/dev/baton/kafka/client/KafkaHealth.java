@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import dev.baton.kafka.metadata.PartitionSegments.Extent;
+import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
@@ -38,10 +40,12 @@ final class KafkaHealth {
 
   private final Admin admin;
   private final LogTopic topic;
+  private final SegmentTable table;
   private final BrokerProbe brokerProbe;
   private final List<HealthCheck> checks = new ArrayList<>();
 
-  KafkaHealth(Admin admin, LogTopic topic, BrokerProbe brokerProbe) {
+  KafkaHealth(Admin admin, LogTopic topic, SegmentTable table, BrokerProbe brokerProbe) {
+    this.table = table;
     this.admin = admin;
     this.topic = topic;
     this.brokerProbe = brokerProbe;
@@ -58,7 +62,9 @@ final class KafkaHealth {
       List<BrokerDisk> disks = BrokerDisk.describeDisks(admin, topic.getName());
       if (hasZones) {
         checkReplicas(brokers, hasQuorum(disks));
-        checkTopicSettings();
+        if (checkSegmentEnds()) {
+          checkTopicSettings();
+        }
       }
       checkBrokers(brokers.stream().filter(broker -> !broker.isFenced()).map(Node::id).toList());
       disks.stream()
@@ -144,6 +150,20 @@ final class KafkaHealth {
             : leastInSync == 2 ? Outcome.WARNING : Outcome.FAILED,
         "the least replicated partition has " + leastInSync + " replicas in sync",
         "Start the brokers that are down, and let them catch up.");
+  }
+
+  /** Returns false, after adding a failed check, if only an abandonment can end a segment. */
+  private boolean checkSegmentEnds() {
+    long lostCount =
+        Futures.awaitResult(table.listExtents()).stream().filter(Extent::hasUnknownEnd).count();
+    if (lostCount > 0) {
+      addCheck(
+          "durability",
+          Outcome.FAILED,
+          "after accept-data-loss, %d segments may lack acked records".formatted(lostCount),
+          "Run \"baton log-cluster abandon\", which lists the gaps, and records them with --accept-data-loss.");
+    }
+    return lostCount == 0;
   }
 
   private void checkTopicSettings() {

@@ -103,8 +103,26 @@ final class KafkaSegment implements SegmentReader {
         extent -> {
           // Otherwise the consumer would notice a failed leader only after the producer has.
           log.connectConsumer();
+          if (extent.hasUnknownEnd()) {
+            return log.append(ChainHeader.ofClaim(id), new byte[0])
+                .thenCompose(_ -> CompletableFuture.failedFuture(createLossError("its end")));
+          }
           return chain.fenceSegment(extent.firstOffset()).thenCompose(this::recordEnd);
         });
+  }
+
+  /** Returns 0 unless a broker has recorded where the loss begins. */
+  CompletableFuture<Long> findIntactEnd() {
+    return readExtent()
+        .thenCompose(extent ->
+            extent.lostOffset() == null || extent.lostOffset() <= extent.firstOffset()
+                ? CompletableFuture.completedFuture(0L)
+                : diagnoseFailure(
+                    "fence",
+                    0,
+                    log.append(ChainHeader.ofClaim(id), new byte[0])
+                        .thenCompose(claimOffset ->
+                            chain.findEnd(extent.firstOffset(), extent.limitOffset(claimOffset)))));
   }
 
   CompletableFuture<Void> trimSegment(long offset) {
@@ -186,6 +204,9 @@ final class KafkaSegment implements SegmentReader {
         "read the end of",
         knownEnd,
         extent -> {
+          if (extent.hasUnknownEnd()) {
+            return CompletableFuture.failedFuture(createLossError("its end"));
+          }
           long confirmedOffset = Math.max(extent.firstOffset(), knownEnd - 1);
           // A deposed leader may report a log end that is too low, which proves nothing.
           return readLogOffset(OffsetSpec.latest())
@@ -205,6 +226,9 @@ final class KafkaSegment implements SegmentReader {
       throw new TrimmedRecordsException(
           "offset " + fromOffset + " of segment " + id + " was trimmed");
     }
+    if (extent.lostOffset() != null && offset >= extent.lostOffset()) {
+      throw createLossError("its records from offset " + extent.lostOffset());
+    }
     if (offset < logStart) {
       throw new LostRecordsException(
           "offsets %d to %d of %s are missing: Kafka deleted them, although segment %s needs them"
@@ -219,6 +243,12 @@ final class KafkaSegment implements SegmentReader {
             extent.end() != null
                 ? CompletableFuture.completedFuture(extent.end())
                 : diagnoseFailure(operation, knownEnd, ifOpen.apply(extent)));
+  }
+
+  private LostRecordsException createLossError(String subject) {
+    return new LostRecordsException(
+        "segment %s has lost %s through accept-data-loss; run \"baton log-cluster abandon\" to record the gap"
+            .formatted(id, subject));
   }
 
   /** Stores a lower bound for the segment's final end. */

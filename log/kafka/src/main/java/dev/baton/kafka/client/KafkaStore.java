@@ -4,6 +4,7 @@ import dev.baton.common.Cancellable;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
+import dev.baton.kafka.metadata.PartitionSegments.Extent;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.log.segment.Availability;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,6 +102,30 @@ public final class KafkaStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Long> findIntactEnd(SegmentId id) {
+    return openSegment(id).findIntactEnd();
+  }
+
+  @Override
+  public CompletableFuture<Void> forceEnd(SegmentId id, long end) {
+    return table
+        .updatePartition(id.partition(), segments -> segments.withForcedEnd(id, end))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Map<SegmentId, Long>> findLostOffsets() {
+    return table
+        .listExtents()
+        .thenApply(extents ->
+            extents.stream()
+                .filter(extent ->
+                    extent.end() != null && extent.limitOffset(extent.end()) < extent.end())
+                .collect(
+                    Collectors.toMap(Extent::id, extent -> extent.limitOffset(Long.MAX_VALUE))));
+  }
+
+  @Override
   public SegmentReader openReader(SegmentId id) {
     KafkaSegment segment = openSegment(id);
     segment.readExtent();
@@ -134,7 +160,7 @@ public final class KafkaStore implements SegmentStore {
   @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return CompletableFuture.supplyAsync(
-        new KafkaHealth(clients.admin(), topic, brokerProbe)::runChecks,
+        new KafkaHealth(clients.admin(), topic, table, brokerProbe)::runChecks,
         Thread::startVirtualThread);
   }
 

@@ -23,13 +23,32 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
    *     and is kept even if trimmed, because a fence starts from a confirmed record.
    * @param end its final end, once recorded
    * @param confirmedEnd an end that its appender has confirmed, and that a fence must reach
+   * @param lostOffset after an accepted loss, the offset from which the log has none of its records
    */
   public record Extent(
       SegmentId id,
       long openOffset,
       long firstOffset,
       @Nullable Long end,
-      @Nullable Long confirmedEnd) {}
+      @Nullable Long confirmedEnd,
+      @Nullable Long lostOffset) {
+    /** Returns whether it was open at an accepted loss, so that only an abandonment can end it. */
+    public boolean hasUnknownEnd() {
+      return confirmedEnd != null && confirmedEnd == UNKNOWN_END;
+    }
+
+    /** Returns the lower of {@code offset} and {@code lostOffset}. */
+    public long limitOffset(long offset) {
+      return lostOffset == null ? offset : Math.min(offset, lostOffset);
+    }
+
+    private Extent withEnds(@Nullable Long newEnd, @Nullable Long newConfirmedEnd) {
+      return new Extent(id, openOffset, firstOffset, newEnd, newConfirmedEnd, lostOffset);
+    }
+  }
+
+  /** A confirmed end that no fence reaches, also none of an earlier release. */
+  private static final long UNKNOWN_END = Long.MAX_VALUE;
 
   static final PartitionSegments EMPTY = new PartitionSegments(0, List.of());
 
@@ -46,7 +65,8 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
     return new PartitionSegments(
         logStart,
         Stream.concat(
-                extents.stream(), Stream.of(new Extent(id, openOffset, openOffset, null, null)))
+                extents.stream(),
+                Stream.of(new Extent(id, openOffset, openOffset, null, null, null)))
             .toList());
   }
 
@@ -61,7 +81,7 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
                     .formatted(
                         id, Math.max(end, extent.openOffset() + 1), extent.confirmedEnd() - 1));
           }
-          return new Extent(id, extent.openOffset(), extent.firstOffset(), end, null);
+          return extent.withEnds(end, null);
         });
   }
 
@@ -72,18 +92,39 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
             extent.end() != null
                     || confirmedEnd <= Objects.requireNonNullElse(extent.confirmedEnd(), 0L)
                 ? extent
-                : new Extent(id, extent.openOffset(), extent.firstOffset(), null, confirmedEnd));
+                : extent.withEnds(null, confirmedEnd));
   }
 
-  /** Permits fences to end the open segments wherever the log now ends. */
-  public PartitionSegments withAcceptedLoss() {
+  /**
+   * Records that the log keeps only its offsets from {@code startOffset} and below {@code
+   * endOffset}, and will use the later ones again. No fence can then end a segment that was open.
+   *
+   * @param storesOffsets whether the feature level permits {@link Extent#lostOffset}
+   */
+  public PartitionSegments withAcceptedLoss(
+      long startOffset, long endOffset, boolean storesOffsets) {
     return new PartitionSegments(
-        logStart,
+        Math.min(logStart, endOffset),
         extents.stream()
-            .map(extent ->
-                new Extent(
-                    extent.id(), extent.openOffset(), extent.firstOffset(), extent.end(), null))
+            .map(extent -> {
+              long lostOffset =
+                  extent.limitOffset(extent.firstOffset() < startOffset ? 0 : endOffset);
+              return extent.end() != null && extent.end() <= lostOffset
+                  ? extent
+                  : new Extent(
+                      extent.id(),
+                      extent.openOffset(),
+                      Math.min(extent.firstOffset(), endOffset),
+                      extent.end(),
+                      extent.end() == null ? UNKNOWN_END : null,
+                      storesOffsets ? lostOffset : null);
+            })
             .toList());
+  }
+
+  /** Ends an open segment whatever its appender has confirmed. */
+  public PartitionSegments withForcedEnd(SegmentId id, long end) {
+    return changeExtent(id, extent -> extent.end() == null ? extent.withEnds(end, null) : extent);
   }
 
   public PartitionSegments withTrimOffset(SegmentId id, long offset) {
@@ -93,9 +134,10 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
             new Extent(
                 id,
                 extent.openOffset(),
-                Math.max(extent.firstOffset(), offset - 1),
+                Math.max(extent.firstOffset(), extent.limitOffset(offset) - 1),
                 extent.end(),
-                extent.confirmedEnd()));
+                extent.confirmedEnd(),
+                extent.lostOffset()));
   }
 
   public PartitionSegments withoutSegment(SegmentId id, long claimOffset) {

@@ -65,12 +65,14 @@ public final class SegmentTable {
   }
 
   public CompletableFuture<List<SegmentId>> listSegments() {
+    return listExtents()
+        .thenApply(extents -> extents.stream().map(PartitionSegments.Extent::id).toList());
+  }
+
+  public CompletableFuture<List<PartitionSegments.Extent>> listExtents() {
     return readPartitions()
         .thenApply(partitions ->
-            partitions.values().stream()
-                .flatMap(segments -> segments.extents().stream())
-                .map(PartitionSegments.Extent::id)
-                .toList());
+            partitions.values().stream().flatMap(segments -> segments.extents().stream()).toList());
   }
 
   /** Returns the changes that forget all offsets, or nothing if a segment exists. */

@@ -20,8 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
@@ -56,7 +56,7 @@ public final class DiskRecovery {
   private final int selfId;
   private final BooleanSupplier isClusterEmpty;
   private final BooleanSupplier needsBothPeers;
-  private final Consumer<String> onAcceptedLoss;
+  private final BiConsumer<String, LogState> onAcceptedLoss;
   private final Map<String, LogState> repaired = new ConcurrentHashMap<>();
 
   /** By log, the damage that was found, whether or not it is repaired. */
@@ -67,7 +67,8 @@ public final class DiskRecovery {
   /**
    * @param isClusterEmpty whether the log cluster has no segments, and so nothing to lose
    * @param needsBothPeers whether an intact copy waits for its comparison beyond the usual timeout
-   * @param onAcceptedLoss takes the name of a log that continues without a complete copy
+   * @param onAcceptedLoss takes the name and the state of a log that continues without a complete
+   *     copy
    */
   public DiskRecovery(
       VerifiedDisk verified,
@@ -75,7 +76,7 @@ public final class DiskRecovery {
       int selfId,
       BooleanSupplier isClusterEmpty,
       BooleanSupplier needsBothPeers,
-      Consumer<String> onAcceptedLoss) {
+      BiConsumer<String, LogState> onAcceptedLoss) {
     this.needsBothPeers = needsBothPeers;
     this.onAcceptedLoss = onAcceptedLoss;
     this.verified = verified;
@@ -280,7 +281,7 @@ public final class DiskRecovery {
           name,
           copy.startOffset(),
           copy.endOffset());
-      onAcceptedLoss.accept(name);
+      onAcceptedLoss.accept(name, copy);
     }
     if (sourceId == selfId && log.isUsable()) {
       return repairer.keepValidPrefix(log, topicId);

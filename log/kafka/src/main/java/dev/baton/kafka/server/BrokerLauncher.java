@@ -14,13 +14,13 @@ import dev.baton.engine.RebootDetector;
 import dev.baton.kafka.client.BrokerAddresses;
 import dev.baton.kafka.client.ClientSettings;
 import dev.baton.kafka.client.PeerSecurity;
-import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.kafka.metadata.TopicLayout;
 import dev.baton.kafka.repair.BrokerCheckpoint;
 import dev.baton.kafka.repair.BrokerDirectory;
 import dev.baton.kafka.repair.BrokerPeers;
 import dev.baton.kafka.repair.DiskRecovery;
+import dev.baton.kafka.repair.LogState;
 import dev.baton.kafka.repair.RepairService;
 import dev.baton.kafka.repair.RepairService.Phase;
 import dev.baton.kafka.repair.Scrubber;
@@ -158,7 +158,12 @@ final class BrokerLauncher {
   /** Stops Kafka, and cancels a start that waits for other nodes. */
   void stopPermanently() {
     isClosed = true;
-    stopKafka();
+    synchronized (this) {
+      if (server != null) {
+        stopKafka();
+        reboots.recordCleanStop();
+      }
+    }
   }
 
   /** Records what the running broker has committed. Blocks for an fsync. */
@@ -233,10 +238,17 @@ final class BrokerLauncher {
     }
   }
 
-  private void recordAcceptedLoss(String log) {
+  private void recordAcceptedLoss(String log, LogState kept) {
     for (int partition : Futures.awaitResult(table.readPartitions()).keySet()) {
       if (layout.getPartition(partition).toString().equals(log)) {
-        Futures.awaitResult(table.updatePartition(partition, PartitionSegments::withAcceptedLoss));
+        Futures.awaitResult(
+            table.updatePartition(
+                partition,
+                segments ->
+                    segments.withAcceptedLoss(
+                        kept.startOffset(),
+                        kept.endOffset(),
+                        features.isEnabled(Feature.KAFKA_LOST_OFFSETS))));
       }
     }
   }

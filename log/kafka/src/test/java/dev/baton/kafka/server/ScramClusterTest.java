@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Futures;
 import dev.baton.common.TestPorts;
 import dev.baton.engine.RegisteredSegmentStores;
@@ -16,6 +17,7 @@ import dev.baton.log.segment.TestSegments;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,9 @@ class ScramClusterTest {
                   Map.entry(
                       "listener.security.protocol.map",
                       "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT"),
+                  // To the others, a stop of the last broker then looks like a crash.
+                  Map.entry("controlled.shutdown.enable", Boolean.toString(id < 3)),
+                  Map.entry("broker.heartbeat.interval.ms", "200"),
                   Map.entry("sasl.enabled.mechanisms", "SCRAM-SHA-512"),
                   Map.entry(
                       "listener.name.sasl_plaintext.scram-sha-512.sasl.jaas.config",
@@ -124,6 +129,24 @@ class ScramClusterTest {
           .isNotEmpty();
       assertThat(store.fenceSegment(id).join()).isEqualTo(offsets.getLast() + 1);
       TestBrokers.waitUntilHealthy(store);
+    }
+  }
+
+  /** Kafka's timers set a lower bound of 7 s, whatever the machine's speed. */
+  @Test
+  @ExpectedFailure(bug = "K47", message = "an append after a broker's crash")
+  void crashOfABrokerWithDefaultTimeoutsStallsAppendsForUnderFiveSeconds(@TempDir Path directory) {
+    try (TestBrokers baton = new TestBrokers(directory, new ClusterCredentials("secret", null))) {
+      setPassword("expected");
+      SegmentAppender appender =
+          openStore(baton, "expected").createSegment(TestSegments.createId()).join();
+      Thread crash = Thread.ofPlatform().start(servers.removeLast()::close);
+
+      for (int remainingCount = 2; remainingCount > 0; remainingCount -= crash.isAlive() ? 0 : 1) {
+        assertThat(appender.appendRecord(new byte[1]))
+            .as("an append after a broker's crash")
+            .succeedsWithin(Duration.ofSeconds(5));
+      }
     }
   }
 

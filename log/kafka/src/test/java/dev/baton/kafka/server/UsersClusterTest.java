@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.TestCertificates;
 import dev.baton.common.TestPorts;
 import dev.baton.common.UnavailableException;
@@ -291,6 +292,23 @@ class UsersClusterTest {
         .isInstanceOf(LogMismatchException.class)
         .hasMessageContaining("offsets %d to %d were confirmed", end, end + 1);
     assertThat(awaitResult(table.readExtent(id)).end()).isNull();
+  }
+
+  /** A fence detects a shortened log only up to the recorded end, as the previous test shows. */
+  @Test
+  @ExpectedFailure(bug = "K8", message = "the end that a fence must reach")
+  void aFenceCouldDetectTheLossOfTheLatestConfirmedRecord() {
+    SegmentStore store = openStore("latest");
+    SegmentTable table = new SegmentTable(brokers.access.metadata(), "latest");
+    SegmentId id = TestSegments.createId();
+    SegmentAppender appender = awaitResult(store.createSegment(id));
+
+    for (int index = 0; index < 5; index++) {
+      long end = TestSegments.getEnd(TestSegments.appendRecords(appender, 1, 100));
+      assertThat(awaitResult(table.readExtent(id)).confirmedEnd())
+          .as("the end that a fence must reach")
+          .isEqualTo(end);
+    }
   }
 
   @Test
