@@ -142,20 +142,27 @@ class LostEntriesTest extends BookieFaultFixture {
   }
 
   @Test
-  void rebootedBookieWaitsForBothPeersForALimitedTime() throws Exception {
-    appendRecords(5);
-    IntStream.range(0, 3).parallel().forEach(bookies::stopBookie);
+  void rebootedBookieWaitsForBothPeersWithoutATimeLimit() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    List<SegmentRecord> appended = appendAroundDiskCopy(oldDisk);
+    rollBackJournal(oldDisk);
     new JsonFile<>(
             bookies.getDisk(1).resolve("bookie/boot-id"), new StoredFormat("BOOT", 1), String.class)
         .writeValue("an earlier boot");
-    bookies.startBookie(0);
+    bookies.stopBookie(0);
+    bookies.startBookie(2);
     bookies.startBookie(1);
     // A second start must not end the wait.
     bookies.stopBookie(1);
     bookies.startBookie(1);
 
-    assertFenceKeepsFailing();
-    assertThat(fenceWithRetries()).isEqualTo(5);
+    for (int round = 0; round < 5; round++) {
+      assertFenceKeepsFailing();
+    }
+    assertThat(bookies.listProblems(1).toString()).contains("rebooted", "abandon blue");
+
+    bookies.startBookie(0);
+    assertThat(fenceWithRetries()).isEqualTo(TestSegments.getEnd(appended));
   }
 
   @Test

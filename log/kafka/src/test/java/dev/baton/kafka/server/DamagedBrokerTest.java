@@ -8,6 +8,7 @@ import dev.baton.common.Conditions;
 import dev.baton.common.Endpoint;
 import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
+import dev.baton.log.LostRecordsException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.node.NodeCondition;
@@ -152,7 +153,13 @@ class DamagedBrokerTest extends BrokerFaultFixture {
     }
     start.join();
     TestBrokers.waitUntilInSync(store);
+    assertThatThrownBy(() -> awaitResult(store.fenceSegment(segment.id())))
+        .isInstanceOf(LostRecordsException.class);
+    assertThat(awaitResult(store.checkHealth()).toString()).contains("log-cluster abandon");
+    awaitResult(store.forceEnd(segment.id(), awaitResult(store.findIntactEnd(segment.id()))));
     new Written(segment.id(), segment.records().subList(0, 2)).assertComplete();
+    assertThatThrownBy(() -> TestSegments.assertReadable(store, segment.id(), segment.records()))
+        .isInstanceOf(LostRecordsException.class);
     assertThat(listConditions())
         .extracting(NodeCondition::kind)
         .contains(NodeCondition.Kind.QUARANTINE);
