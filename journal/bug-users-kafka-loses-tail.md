@@ -1,0 +1,19 @@
+# K8: a user's Kafka can lose its latest records unnoticed
+
+A model that wrote the code listed it as a known weakness. It is open.
+
+## Cause
+
+Kafka can elect a broker that has lost records. If the writer crashed too, a fence knows only the end that it recorded up to 10 s before.
+
+## Fix
+
+None; these options failed on paper. Baton cannot prevent the election. Recording the end before each ack would detect every loss, but ingest would stop
+whenever the controllers do, which the guarantees rule out. A gap whenever a writer and a leader fail together would follow each fault of a zone. A shorter
+interval only narrows the window.
+
+The other half, a reassignment in which one zone acks alone, is now refused within about 5 s.
+
+## Test
+
+`UsersClusterTest.aFenceCouldDetectTheLossOfTheLatestConfirmedRecord` is expected to fail. It shows the unrecorded end, and no election.
