@@ -11,6 +11,7 @@ the millisecond, or a cumulative start with milliseconds.
 **Rejected.** The finder suggested any fractional second. Of 100 anonymous processes with a 60 s interval, two share a millisecond with a probability of 8% (computed), and
 would then share it at every export.
 
-**Cost.** The resend of an anonymous export with millisecond times is stored twice. The resource's keys are read once more until the request is known to identify itself.
+**Cost.** The resend of an anonymous export with millisecond times is stored twice. A model testing the fix showed that with the JavaScript SDK, delta temporality and a
+resource without a process (connectors-9). It stays, under K12: the same bytes can be a second process's export, and a loss is worse than a duplicate. The resource's keys are read once more until the request is known to identify itself.
 
 **Test.** `BatchIdentityTest.dataPointNeedsATimeAndASenderAndADeltaAnInterval`.

@@ -7,6 +7,10 @@ Found by a model testing connectors. Three hosts reported a gauge of 5 with the 
 **Fix.** `HiddenAttributes` keeps a different outer value as `resource.NAME` or `scope.NAME`. The first version compared whole encodings; the random comparison with
 protobuf's classes showed that unknown fields then made equal values differ.
 
-**Cost.** A second pass over each data point's attribute names, not measured. A cumulative series with such an attribute begins anew at the upgrade.
+**Cost.** A second pass over each data point's attribute names, not measured.
 
-**Test.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`.
+**Two bugs of the first fix,** found by a model testing it. The new field made a running series a second one at the upgrade, so a counter's whole total counted again
+(storefix-1). Only series that start a minute after the finalization now get it; older ones, and those without a start time, stay merged on an upgraded cluster. The kept value
+also replaced a real attribute named `resource.NAME` (storefix-3), which now wins.
+
+**Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesFromBeforeTheFinalizationKeepsItsFields` and `hiddenValueReplacesNoAttributeOfItsNewName`.

@@ -13,6 +13,9 @@ have ended it for a batch of different events that are stamped together, as a Co
 
 **Cost.** Up to 64 events of a request are hashed. The resend of a lone event with a span ID, no duration and no precise time is stored twice.
 
+**A bug of the first fix** (storefix-2, found by a model testing it). Equal log lines with an integer ID, a duration and no time were now dropped. An integer ID needs a
+time. An empty duration or instance ID counts as absent. See `integerIdWithoutATimeOrAnEmptyDurationMakesNoSpan`.
+
 **Left.** Two requests of the same single event with the same microsecond time cannot be told from a resend.
 
 **Tests.** `BatchIdentityTest.spanIdIdentifiesARequestOnlyIfItIsTheEventsOwn` and `preciseTimeIdentifiesARequestUnlessItsEventsRepeat`.

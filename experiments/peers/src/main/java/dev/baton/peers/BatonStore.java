@@ -99,7 +99,8 @@ final class BatonStore implements ColumnStore {
                 Compression.NONE,
                 new Slice(body, 0, body.length),
                 System.currentTimeMillis(),
-                FeatureGate.SUPPORTED_LEVEL))
+                FeatureGate.SUPPORTED_LEVEL,
+                Long.MIN_VALUE))
         .batch();
   }
 

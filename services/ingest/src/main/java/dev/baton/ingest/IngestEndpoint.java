@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request of one protocol from its head to its ack: admit, buffer, encode, append. */
@@ -65,6 +66,7 @@ final class IngestEndpoint implements StreamingHandler {
       MappedAppender appender,
       UsageCounters usage,
       FeatureGate features,
+      LongSupplier minNewSeriesStartNs,
       BooleanSupplier arePeersPreferable,
       int maxBodyBytes) {}
 
@@ -207,7 +209,8 @@ final class IngestEndpoint implements StreamingHandler {
           payload.compression(),
           payload.bytes(),
           System.currentTimeMillis(),
-          pipeline.features().level());
+          pipeline.features().level(),
+          pipeline.minNewSeriesStartNs().getAsLong());
     }
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {

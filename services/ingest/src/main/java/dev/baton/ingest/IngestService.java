@@ -1,6 +1,7 @@
 package dev.baton.ingest;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.Feature;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
@@ -19,6 +20,7 @@ import dev.baton.log.map.FencedLog;
 import dev.baton.log.map.MappedAppender;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
@@ -34,14 +36,19 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /** Serves OTLP and the Events API on a node's client port. */
 public final class IngestService {
   /** A heap smaller than this multiple of the request limit lowers the limit. */
   private static final int HEAP_PER_BODY_BYTE = 7;
+
+  /** Every ingest node knows of a finalization after this time. */
+  private static final long FINALIZATION_DELAY_MS = 60_000;
 
   private IngestService() {}
 
@@ -78,6 +85,7 @@ public final class IngestService {
             new MappedAppender(windows, loop),
             usage,
             node.cluster().watchFeatures(),
+            watchNewSeriesStartNs(node),
             () -> node.health().hasFailedLinks() || node.health().isAboveShare(),
             maxBodyBytes);
     MeterRegistry meters = node.cluster().meters();
@@ -136,5 +144,20 @@ public final class IngestService {
             "api_key_access", Map.of("events", true, "createDatasets", true),
             "environment", Map.of("name", environment.name(), "slug", environment.name()),
             "team", Map.of("name", "Baton", "slug", "baton")));
+  }
+
+  /** See {@code Submission.minNewSeriesStartNs}. */
+  private static LongSupplier watchNewSeriesStartNs(NodeContext node) {
+    TableCache<ClusterSettings> cache = node.cluster().awaitTable(Tables.SETTINGS);
+    return () -> {
+      ClusterSettings settings = cache.getValue(Tables.SINGLETON_KEY).orElse(null);
+      if (settings == null || settings.resolveFeatureLevel() < Feature.HIDDEN_ATTRIBUTES.level()) {
+        return Long.MAX_VALUE;
+      }
+      Long finalizedMs = settings.level4TimeMs();
+      return finalizedMs == null
+          ? Long.MIN_VALUE
+          : TimeUnit.MILLISECONDS.toNanos(finalizedMs + FINALIZATION_DELAY_MS);
+    };
   }
 }

@@ -5,6 +5,7 @@ import static dev.baton.ingest.TestBatches.encodeRequest;
 import static dev.baton.ingest.TestBatches.toJsonBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
 import dev.baton.ingest.events.EventsDecoder;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchIdentityTest {
   private static final EventsDecoder BATCH = new EventsDecoder.OfBatch("Shop ");
@@ -93,7 +95,10 @@ class BatchIdentityTest {
   void spanIdIdentifiesARequestOnlyIfItIsTheEventsOwn(boolean expected, String events) {
     // The last members of a body take the parser's general path, unless padding follows.
     for (String padding : List.of("", " ".repeat(200))) {
-      String body = "[" + formatRecords("{'data':{'trace.span_id':%s,'%s':1}}", events) + "]";
+      String body =
+          "["
+              + formatRecords("{'time':1772368245,'data':{'trace.span_id':%s,'%s':1}}", events)
+              + "]";
       assertThat(isSelfIdentifying(BATCH, body + padding)).isEqualTo(expected);
     }
   }
@@ -139,11 +144,54 @@ class BatchIdentityTest {
     assertThat(isSelfIdentifying(new OtlpJsonDecoder(Signal.METRICS), request)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'data':{'trace.span_id':7,'duration_ms':0}}",
+        "{'data':{'trace.span_id':18234918273645519023,'duration_ms':0}}",
+        "{'data':{'trace.span_id':7}},{'data':{'trace.span_id':8}}",
+        "{'data':{'trace.span_id':'a1','duration_ms':''}}"
+      })
+  void integerIdWithoutATimeOrAnEmptyDurationMakesNoSpan(String events) {
+    assertThat(isSelfIdentifying(BATCH, "[" + events + "]")).isFalse();
+  }
+
+  @Test
+  void emptyInstanceIdIdentifiesNoProcess() {
+    String body =
+        wrapRecords(
+            Signal.METRICS,
+            OtlpRequests.formatAttribute("service.instance.id", ""),
+            "{'timeUnixNano':5e9}");
+    assertThat(isSelfIdentifying(new OtlpJsonDecoder(Signal.METRICS), body)).isFalse();
+  }
+
   @Test
   void datasetHeaderDistinguishesRequestsBeforeFinalization() {
     String body = wrapRecords(Signal.LOGS, "", "{'timeUnixNano':'5000001'}");
     assertThat(computeId(new OtlpJsonDecoder(Signal.LOGS, "edge"), body))
         .isNotEqualTo(computeId(new OtlpJsonDecoder(Signal.LOGS, "audit"), body));
+  }
+
+  /** The same requests may be new events, so no rule passes both this test and those above. */
+  @Test
+  @ExpectedFailure(bug = "K12", message = "the resend is recognized")
+  void resendOfAnAnonymousDeltaWithMillisecondTimesIsRecognized() {
+    String body =
+        wrapRecords(Signal.METRICS, "", "{'startTimeUnixNano':4001e6,'timeUnixNano':5001e6}")
+            .replace("'gauge':{", "'sum':{'aggregationTemporality':1,");
+    assertThat(isSelfIdentifying(new OtlpJsonDecoder(Signal.METRICS), body))
+        .as("the resend is recognized")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K14", message = "the ID that 0.1.0 computed")
+  void resendWithADatasetHeaderIsRecognizedBetweenReleases() {
+    String body = "{'resourceLogs':[{'scopeLogs':[{'logRecords':[{'timeUnixNano':'5000001'}]}]}]}";
+    assertThat(computeId(new OtlpJsonDecoder(Signal.LOGS, "edge"), body))
+        .as("the ID that 0.1.0 computed")
+        .isEqualTo(new BatchId(-6781391543125907170L, 8319376767229815103L));
   }
 
   @Test

@@ -25,7 +25,8 @@ class BlockVersionTest {
             Compression.NONE,
             new Slice(body, 0, body.length),
             0,
-            featureLevel);
+            featureLevel,
+            Long.MIN_VALUE);
     try (BatchEncoder encoder = new BatchEncoder(1 << 20)) {
       assertThat(encoder.encodeBatch(request).batch().payload()[VERSION_OFFSET])
           .isEqualTo(expectedVersion);

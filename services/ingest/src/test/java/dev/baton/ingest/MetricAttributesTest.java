@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
+import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** No attribute changes what a data point means, or to which series it belongs. */
-class MetricAttributesTest {
+class MetricAttributesTest extends IngestNodeFixture {
   @ParameterizedTest
   @CsvSource({
     "metric.name, m",
@@ -44,6 +47,48 @@ class MetricAttributesTest {
     assertThat(readValues(scoped, "host")).containsExactly("db", "web", "proxy");
     assertThat(readValues(scoped, "resource.host")).containsExactly("web", "web", "web");
     assertThat(readValues(scoped, "scope.host")).containsExactly("proxy", "proxy", "");
+  }
+
+  @Test
+  void hiddenValueReplacesNoAttributeOfItsNewName() {
+    String own = "," + formatAttribute("resource.type", "disk");
+    for (String body :
+        List.of(
+            wrapRecords(
+                Signal.METRICS,
+                formatAttribute("type", "agent") + own,
+                formatPoint("type", "used")),
+            wrapRecords(
+                Signal.METRICS,
+                formatAttribute("type", "agent"),
+                "{'attributes':[" + formatAttribute("type", "used") + own + "]}"))) {
+      assertThat(readValues(body, "resource.type")).containsExactly("disk");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "999, false", "1030, false", "1100, true"})
+  void seriesFromBeforeTheFinalizationKeepsItsFields(long startSecond, boolean hasHiddenValue) {
+    MetadataStore metadata = node.cluster().metadata();
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            _ -> new ClusterSettings("test", 16, 1, "blue").withFinalization(1_000_000))
+        .join();
+    metadata.refreshCaches().join();
+    String point =
+        "{'startTimeUnixNano':%de9,'attributes':[%s]}"
+            .formatted(startSecond, formatAttribute("host", "db"));
+
+    postJson("/v1/metrics", wrapRecords(Signal.METRICS, formatAttribute("host", "web"), point));
+
+    assertThat(
+            TestBatches.readEvents(log.appends.getFirst().batch())
+                .getFirst()
+                .required("data")
+                .has("resource.host"))
+        .isEqualTo(hasHiddenValue);
   }
 
   private static String formatPoint(String key, String value) {

@@ -112,7 +112,8 @@ final class SampleRatesTest {
                   Compression.NONE,
                   slice,
                   arrivalTimeMs,
-                  FeatureGate.SUPPORTED_LEVEL))
+                  FeatureGate.SUPPORTED_LEVEL,
+                  Long.MIN_VALUE))
           .batch();
     }
   }

@@ -55,7 +55,8 @@ public final class TestBatches {
             compression,
             new Slice(padded, 5, body.length),
             ARRIVAL_TIME.toEpochMilli(),
-            FeatureGate.INITIAL_LEVEL));
+            FeatureGate.INITIAL_LEVEL,
+            Long.MIN_VALUE));
   }
 
   public static List<JsonNode> decodeEvents(BodyDecoder decoder, byte[] body) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialLogCluster where epoch 1 of every partition is created
  * @param featureLevel absent at level 1. Release 0.1.0 refuses to run once it is present.
  * @param lastLogRestart absent until a restore discards the log; needs feature level 3
+ * @param level4TimeMs when the cluster was raised to level 4; absent if it was created there
  */
 public record ClusterSettings(
     String clusterId,
@@ -20,7 +21,8 @@ public record ClusterSettings(
     int systemPartitionCount,
     String initialLogCluster,
     @Nullable Integer featureLevel,
-    @Nullable LastLogRestart lastLogRestart) {
+    @Nullable LastLogRestart lastLogRestart,
+    @Nullable Long level4TimeMs) {
   /**
    * The latest restore that discarded the log.
    *
@@ -43,7 +45,31 @@ public record ClusterSettings(
       int systemPartitionCount,
       String initialLogCluster,
       @Nullable Integer featureLevel) {
-    this(clusterId, partitionCount, systemPartitionCount, initialLogCluster, featureLevel, null);
+    this(
+        clusterId,
+        partitionCount,
+        systemPartitionCount,
+        initialLogCluster,
+        featureLevel,
+        null,
+        null);
+  }
+
+  public ClusterSettings(
+      String clusterId,
+      int partitionCount,
+      int systemPartitionCount,
+      String initialLogCluster,
+      @Nullable Integer featureLevel,
+      @Nullable LastLogRestart lastLogRestart) {
+    this(
+        clusterId,
+        partitionCount,
+        systemPartitionCount,
+        initialLogCluster,
+        featureLevel,
+        lastLogRestart,
+        null);
   }
 
   /** Describes a new cluster, which starts at the newest feature level. */
@@ -59,7 +85,25 @@ public record ClusterSettings(
 
   public ClusterSettings withFeatureLevel(int level) {
     return new ClusterSettings(
-        clusterId, partitionCount, systemPartitionCount, initialLogCluster, level, lastLogRestart);
+        clusterId,
+        partitionCount,
+        systemPartitionCount,
+        initialLogCluster,
+        level,
+        lastLogRestart,
+        level4TimeMs);
+  }
+
+  /** Returns the settings after a finalization to this build's level at {@code timeMs}. */
+  public ClusterSettings withFinalization(long timeMs) {
+    return new ClusterSettings(
+        clusterId,
+        partitionCount,
+        systemPartitionCount,
+        initialLogCluster,
+        FeatureGate.SUPPORTED_LEVEL,
+        lastLogRestart,
+        timeMs);
   }
 
   /** Also raises the feature level to what {@code restart} needs. */
@@ -70,7 +114,8 @@ public record ClusterSettings(
         systemPartitionCount,
         newInitialLogCluster,
         Math.max(resolveFeatureLevel(), Feature.LOG_RESTART_IDENTITY.level()),
-        restart);
+        restart,
+        level4TimeMs);
   }
 
   public boolean describesRehearsal() {

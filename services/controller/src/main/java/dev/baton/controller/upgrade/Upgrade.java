@@ -52,7 +52,7 @@ public final class Upgrade {
     changes.add(
         Tables.SETTINGS.put(
             Tables.SINGLETON_KEY,
-            settings.value().withFeatureLevel(SUPPORTED_LEVEL),
+            settings.value().withFinalization(System.currentTimeMillis()),
             settings.version()));
     nodes.forEach((name, entry) -> changes.add(Tables.NODES.check(name, entry.version())));
     Futures.awaitResult(metadata.commit(changes));

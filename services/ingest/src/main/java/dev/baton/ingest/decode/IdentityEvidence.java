@@ -52,6 +52,11 @@ public final class IdentityEvidence {
     enclosingSpan = spanId;
   }
 
+  /** Forgets the current event's span ID unless the event has a time. */
+  public void requireTimeForSpanId() {
+    spanId = hasTime ? spanId : 0;
+  }
+
   /** Records that the current event has a duration, as a span does. */
   public void markDuration() {
     hasDuration = true;

@@ -6,7 +6,9 @@ import dev.baton.common.FeatureGate;
  * An authenticated request whose body has arrived.
  *
  * @param idempotencyKey empty if the client sent none
- * @param featureLevel the cluster's level at the arrival, which selects the batch ID and the format
+ * @param featureLevel the cluster's level at the arrival, which selects the format
+ * @param minNewSeriesStartNs a metric series with an earlier start may have points from before
+ *     feature level 4, so it must get no field that those lack
  */
 public record Submission(
     int environmentId,
@@ -15,7 +17,8 @@ public record Submission(
     Compression compression,
     Slice body,
     long arrivalTimeMs,
-    int featureLevel) {
+    int featureLevel,
+    long minNewSeriesStartNs) {
   public Submission(
       int environmentId,
       String idempotencyKey,
@@ -30,7 +33,8 @@ public record Submission(
         compression,
         body,
         arrivalTimeMs,
-        FeatureGate.SUPPORTED_LEVEL);
+        FeatureGate.SUPPORTED_LEVEL,
+        Long.MIN_VALUE);
   }
 
   FeatureGate features() {

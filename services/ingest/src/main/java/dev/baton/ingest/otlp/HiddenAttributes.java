@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.baton.ingest.decode.EventSink;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -13,12 +15,24 @@ import java.util.function.ObjIntConsumer;
  * Otherwise the series of resources that differ only in that value would become one.
  */
 final class HiddenAttributes {
+  // The levels of attributes, from the outermost. Only the first two can be hidden.
+  private static final int RESOURCE = 0;
+  private static final int SCOPE = 1;
+  private static final int METRIC = 2;
+  private static final int POINT = 3;
+
   /** An embedded AnyValue in the input, with its length prefix, and its known member. */
-  private record Value(String namePrefix, int start, int end, int memberTag, ByteBuffer member) {}
+  private record Value(int depth, int start, int end, int memberTag, ByteBuffer member) {}
+
+  /**
+   * An attribute at {@code depth} hides the value at {@code start}, which goes to {@code field}.
+   */
+  private record Hidden(int depth, int field, int start, int end) {}
 
   private final ProtoReader input;
   private final EventSink sink;
   private final FieldWriter fields;
+  private final Set<Hidden> hiddenValues = new LinkedHashSet<>();
 
   // By field handle.
   private Map<Integer, Value> resourceValues = new HashMap<>();
@@ -34,32 +48,52 @@ final class HiddenAttributes {
   void enterResource(int resourceTag, int attributesTag) {
     resourceValues = new HashMap<>();
     scopeValues = new HashMap<>();
-    resourceValues = readHeader("resource.", resourceTag, attributesTag);
+    resourceValues = readHeader(RESOURCE, resourceTag, attributesTag);
   }
 
   /** Reads the scope of the current message, which is its group. */
   void enterScope(int scopeTag, int attributesTag) {
     scopeValues = new HashMap<>();
-    scopeValues = readHeader("scope.", scopeTag, attributesTag);
+    scopeValues = readHeader(SCOPE, scopeTag, attributesTag);
   }
 
-  /** Puts the values that the remaining attributes of the current message replace. */
+  /** Reads the metadata of the current message, which is a metric. */
+  void enterMetric(int metadataTag) {
+    readInnerAttributes(METRIC, metadataTag);
+  }
+
+  /** Call before the point's own fields are put, so that those keep their names. */
   void putHiddenValues(int attributesTag) {
-    input.forEachMessage(attributesTag, () -> readAttribute("", (_, _) -> {}));
+    int start = input.position();
+    int length = input.remainingBytes();
+    readInnerAttributes(POINT, attributesTag);
+    for (Hidden hidden : hiddenValues) {
+      if (!resourceValues.containsKey(hidden.field()) && !scopeValues.containsKey(hidden.field())) {
+        input.restoreMessage(hidden.start(), hidden.end() - hidden.start());
+        fields.copyAnyValue(hidden.field());
+      }
+    }
+    input.restoreMessage(start, length);
   }
 
-  private Map<Integer, Value> readHeader(String namePrefix, int headerTag, int attributesTag) {
+  private void readInnerAttributes(int depth, int tag) {
+    hiddenValues.removeIf(hidden -> hidden.depth() >= depth);
+    input.forEachMessage(tag, () -> readAttribute(depth, (_, _) -> {}));
+  }
+
+  private Map<Integer, Value> readHeader(int depth, int headerTag, int attributesTag) {
+    hiddenValues.removeIf(hidden -> hidden.depth() >= depth);
     Map<Integer, Value> values = new HashMap<>();
     input.forEachMessage(
         headerTag,
         () ->
             input.forEachMessage(
                 attributesTag,
-                () -> readAttribute(namePrefix, (value, field) -> values.put(field, value))));
+                () -> readAttribute(depth, (value, field) -> values.put(field, value))));
     return values;
   }
 
-  private Value readValue(String namePrefix) {
+  private Value readValue(int depth) {
     int start = input.position();
     int outerLimit = input.enterMessage();
     int tag = fields.nestedValues().seekMember();
@@ -69,29 +103,26 @@ final class HiddenAttributes {
     }
     ByteBuffer member = ByteBuffer.wrap(input.array, memberStart, input.position() - memberStart);
     input.exitMessage(outerLimit);
-    return new Value(namePrefix, start, input.position(), tag, member);
+    return new Value(depth, start, input.position(), tag, member);
   }
 
-  private void readAttribute(String namePrefix, ObjIntConsumer<Value> receiver) {
+  private void readAttribute(int depth, ObjIntConsumer<Value> receiver) {
     int start = input.position();
     int keyLength = input.seekField(NestedValueWriter.KEY) ? input.readLength() : 0;
     int keyOffset = input.position();
     if (!input.seekFieldFrom(start, NestedValueWriter.VALUE)) {
       return;
     }
-    Value value = readValue(namePrefix);
+    Value value = readValue(depth);
     int field = sink.resolveField(input.array, keyOffset, keyLength);
     receiver.accept(value, field);
     Value outer = scopeValues.getOrDefault(field, resourceValues.get(field));
     if (outer != null
         && !(outer.memberTag() == value.memberTag() && outer.member().equals(value.member()))) {
-      byte[] name =
-          (outer.namePrefix() + new String(input.array, keyOffset, keyLength, UTF_8))
-              .getBytes(UTF_8);
-      int remainingBytes = input.remainingBytes();
-      input.restoreMessage(outer.start(), outer.end() - outer.start());
-      fields.copyAnyValue(sink.resolveField(name, 0, name.length));
-      input.restoreMessage(value.end(), remainingBytes);
+      String prefix = outer.depth() == RESOURCE ? "resource." : "scope.";
+      byte[] name = (prefix + new String(input.array, keyOffset, keyLength, UTF_8)).getBytes(UTF_8);
+      hiddenValues.add(
+          new Hidden(depth, sink.resolveField(name, 0, name.length), outer.start(), outer.end()));
     }
   }
 }

@@ -94,8 +94,19 @@ final class MetricDecoder implements RecordDecoder {
     hiddenAttributes.enterScope(scopeTag, attributesTag);
   }
 
+  /** Returns an empty string for an attribute with an empty value. */
   private String readKey() {
-    int length = input.seekField(NestedValueWriter.KEY) ? input.readLength() : 0;
+    int start = input.position();
+    if (!input.seekField(NestedValueWriter.VALUE)) {
+      return "";
+    }
+    int outerLimit = input.enterMessage();
+    int tag = fields.nestedValues().seekMember();
+    boolean isEmpty =
+        tag == 0 || (tag == NestedValueWriter.STRING_VALUE && input.readLength() == 0);
+    input.exitMessage(outerLimit);
+    int length =
+        !isEmpty && input.seekFieldFrom(start, NestedValueWriter.KEY) ? input.readLength() : 0;
     return new String(input.array, input.position(), length, UTF_8);
   }
 
@@ -125,7 +136,7 @@ final class MetricDecoder implements RecordDecoder {
     input.rewindTo(start);
     fields.copyAttributes(METADATA);
     input.rewindTo(start);
-    hiddenAttributes.putHiddenValues(METADATA);
+    hiddenAttributes.enterMetric(METADATA);
     input.rewindTo(start);
     name = readName();
     if (name.isEmpty() && input.position() > start && !isSignalCertain) {
@@ -232,6 +243,10 @@ final class MetricDecoder implements RecordDecoder {
     if (startTimeNs > 0) {
       builder.putLong(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
     }
+    if (sink.isNewSeries(startTimeNs)) {
+      input.rewindTo(start);
+      hiddenAttributes.putHiddenValues(type.attributesTag());
+    }
     long flags = input.seekFieldFrom(start, type.flagsTag()) ? input.readVarint() : 0;
     if ((flags & NO_RECORDED_VALUE) == 0) {
       if (isSignalCertain
@@ -257,8 +272,6 @@ final class MetricDecoder implements RecordDecoder {
     input.rewindTo(start);
     fields.reserveMeasures(measureFields);
     fields.copyAttributes(type.attributesTag());
-    input.rewindTo(start);
-    hiddenAttributes.putHiddenValues(type.attributesTag());
     if (isUniquePoint(startTimeNs, timeNs)) {
       sink.identity().markSelfIdentifying();
     }
