@@ -18,6 +18,7 @@ import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
 import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.restore.RestoreTarget;
+import dev.baton.controller.zookeeper.LossyControllerDetector;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.controller.zookeeper.SlowLeaderDetector;
 import dev.baton.controller.zookeeper.StoredMetadata;
@@ -176,6 +177,11 @@ final class Roles {
                 .map(NodeSpecification::name)
                 .filter(name -> !name.equals(node.self().name()))
                 .toList(),
+            metadataServer));
+    trackService(
+        LossyControllerDetector.start(
+            node,
+            topology.listNodes(Role.CONTROLLER).stream().map(NodeSpecification::name).toList(),
             metadataServer));
     WebConsole.addOperatorRoutes(node.http());
   }

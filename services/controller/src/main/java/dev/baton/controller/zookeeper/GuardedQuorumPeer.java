@@ -6,15 +6,18 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -34,8 +37,13 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** Enough for the other members to elect one of themselves. */
   private static final long LOST_LEADER_EXCLUSION_MS = 700;
 
+  /** How long {@link #avoidLeader} lasts, and for how long it may delay one election. */
+  private static final long AVOIDANCE_MS = 2_000;
+
   /** One minute, for a member that copies a large snapshot to a slow disk. */
   private static final int MAX_INIT_LIMIT_TICKS = 300;
+
+  private record Avoidance(long memberId, long endMs) {}
 
   private final MemberStateFile stateFile;
   private final VotingGuard guard;
@@ -43,6 +51,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private volatile @Nullable ZKDatabase database;
   private volatile @Nullable String refusal;
   private volatile boolean hasResigned;
+  private volatile Avoidance avoidance = new Avoidance(0, Long.MIN_VALUE);
+  private long electionStartMs;
   private long lostLeaderId;
   private long exclusionEndMs = Long.MIN_VALUE;
 
@@ -108,6 +118,19 @@ final class GuardedQuorumPeer extends QuorumPeer {
     if (current != null) {
       hasResigned = true;
       current.getLearners().forEach(LearnerHandler::shutdown);
+    }
+  }
+
+  /**
+   * Leaves {@code memberId} if it leads, and ignores its votes for a while. Any thread may call.
+   */
+  void avoidLeader(long memberId) {
+    avoidance = new Avoidance(memberId, ThreadEventLoop.readMonotonicMs() + AVOIDANCE_MS);
+    Follower current = follower;
+    Socket socket = current == null ? null : current.getSocket();
+    if (socket != null && getCurrentVote().getId() == memberId) {
+      // Closing a TLS socket can wait for the peer.
+      Thread.startVirtualThread(() -> IOUtils.closeStream(socket));
     }
   }
 
@@ -181,10 +204,15 @@ final class GuardedQuorumPeer extends QuorumPeer {
   @Override
   public synchronized Set<Long> getCurrentAndNextConfigVoters() {
     Set<Long> voters = new HashSet<>(super.getCurrentAndNextConfigVoters());
-    if (equals(Thread.currentThread())
-        && getPeerState() == ServerState.LOOKING
-        && ThreadEventLoop.readMonotonicMs() < exclusionEndMs) {
-      voters.remove(lostLeaderId);
+    if (equals(Thread.currentThread()) && getPeerState() == ServerState.LOOKING) {
+      long nowMs = ThreadEventLoop.readMonotonicMs();
+      if (nowMs < exclusionEndMs) {
+        voters.remove(lostLeaderId);
+      }
+      Avoidance current = avoidance;
+      if (nowMs < Math.min(current.endMs(), electionStartMs + AVOIDANCE_MS)) {
+        voters.remove(current.memberId());
+      }
     }
     return voters;
   }
@@ -204,6 +232,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       lostLeaderId = getCurrentVote().getId();
       exclusionEndMs = ThreadEventLoop.readMonotonicMs() + LOST_LEADER_EXCLUSION_MS;
     }
+    electionStartMs = ThreadEventLoop.readMonotonicMs();
     Election election = super.makeLEStrategy();
     return guard.isVerified()
         ? election

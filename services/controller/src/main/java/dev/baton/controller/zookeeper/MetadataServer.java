@@ -102,6 +102,14 @@ public final class MetadataServer implements Service {
     findServingZooKeeper().ifPresent(running -> running.peer().resignLeadership());
   }
 
+  /** Leaves that member if it leads, and keeps it from being elected for about two seconds. */
+  public void avoidLeader(int memberIndex) {
+    EmbeddedZooKeeper running = zooKeeper;
+    if (running != null) {
+      running.peer().avoidLeader(memberIndex + 1L);
+    }
+  }
+
   /** Returns why this server does not vote. */
   public Optional<String> findVotingRefusal() {
     EmbeddedZooKeeper running = zooKeeper;

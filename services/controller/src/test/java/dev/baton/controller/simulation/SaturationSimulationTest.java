@@ -66,7 +66,7 @@ class SaturationSimulationTest {
   }
 
   /** Repeated, because a restarted node has not measured yet. */
-  private static void reportSaturation(SimulatedCluster cluster) {
+  static void reportSaturation(SimulatedCluster cluster) {
     cluster
         .ingestNames()
         .forEach(name -> cluster.getNode(name).health().setHeadroom(new Headroom(4, 5, 80, 30)));

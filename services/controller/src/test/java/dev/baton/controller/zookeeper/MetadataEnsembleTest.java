@@ -244,6 +244,27 @@ class MetadataEnsembleTest {
     }
   }
 
+  @Test
+  void followersThatAvoidTheirLeaderElectOneOfThemselves() {
+    long version = commit(PLAIN.put("key", 1, Versioned.ABSENT));
+    ensemble.waitUntilServing();
+    int leaderIndex = ensemble.findLeaderIndex();
+    List<MetadataServer> followers =
+        List.of(
+            ensemble.getServer((leaderIndex + 1) % 3), ensemble.getServer((leaderIndex + 2) % 3));
+
+    Conditions.waitUntil(
+        "a follower leads",
+        TestEnsemble.TIMEOUT,
+        () -> {
+          followers.forEach(follower -> follower.avoidLeader(leaderIndex));
+          return followers.stream().anyMatch(MetadataServer::isLeader);
+        });
+
+    ensemble.waitUntilServing();
+    assertThat(store.readEntry(PLAIN, "key").join()).contains(new Versioned<>(1, version));
+  }
+
   /** A deposed leader still answers reads and {@code sync}, but it commits no transaction. */
   @Test
   void linearizableReadWaitsForATransactionWithoutQuorumReads() {
