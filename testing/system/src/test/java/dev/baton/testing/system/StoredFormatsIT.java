@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starts this build on the disks that each release left, and compares with its answers. */
 class StoredFormatsIT {
@@ -30,8 +30,8 @@ class StoredFormatsIT {
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "6ae9c69", "d2bc3f6c"})
-  void opensEverythingThatTheReleaseStored(String version) throws Exception {
+  @CsvSource({"0.1.0, 0", "6ae9c69, 241", "d2bc3f6c, 241"})
+  void opensEverythingThatTheReleaseStored(String version, int erasedCount) throws Exception {
     Path directory = cluster.getDirectory();
     String archive = "../releases/" + version + ".tar.xz";
     ProcessBuilder extraction =
@@ -41,7 +41,7 @@ class StoredFormatsIT {
 
     cluster.startCluster(new LocalOptions());
     assertAnswers(expected);
-    assertConsumerContinues(expected);
+    assertConsumerContinues(expected, erasedCount);
 
     cluster.admin().post("/admin/upgrade/finalize", null);
     cluster.admin().runSwitch("blue");
@@ -69,7 +69,7 @@ class StoredFormatsIT {
     }
   }
 
-  private void assertConsumerContinues(JsonNode expected) throws Exception {
+  private void assertConsumerContinues(JsonNode expected, int erasedCount) throws Exception {
     cluster.startConsumer(CONSUMER);
     Conditions.waitUntil(
         "every consumer has caught up",
@@ -78,14 +78,18 @@ class StoredFormatsIT {
             cluster.admin().get("/admin/consumers").findValues("lag_event_count").stream()
                 .allMatch(lag -> lag.asLong() == 0));
     List<JsonNode> consumed = new ArrayList<>();
+    List<JsonNode> erased = new ArrayList<>();
     for (String line : Files.readAllLines(cluster.getConsumerOutput(CONSUMER))) {
       ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
       // The consumer had also written events that a deletion or retention erased later.
       if (event.remove("environment").equals(expected.requiredAt("/environment/name"))
           && !event.required("dataset").asText().equals("deleted")) {
         consumed.add(event);
+      } else {
+        erased.add(event);
       }
     }
+    assertThat(erased).hasSize(erasedCount).doesNotHaveDuplicates();
     consumed.sort(Comparator.comparingInt(event -> event.required("partition").asInt()));
     List<JsonNode> stored =
         expected.findValues("events").stream().flatMap(JsonNode::valueStream).toList();
