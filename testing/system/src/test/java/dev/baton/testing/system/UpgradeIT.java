@@ -29,7 +29,7 @@ class UpgradeIT {
   private ContinuousSwitch switches;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, kafka", "6ae9c69, kafka", "d2bc3f6c, kafka"})
+  @CsvSource({"0.1.0, kafka", "6ae9c69, bookkeeper", "6ae9c69, kafka", "d2bc3f6c, kafka"})
   void keepsThePromisesThroughUpgradeDowngradeAndFinalization(String version, String engine)
       throws Exception {
     Release previous = new Release(cluster, version);
@@ -41,6 +41,15 @@ class UpgradeIT {
         "--base-port=" + TestPorts.reserveBlock());
     cluster.connectClient();
     NodeFaults nodes = cluster.nodes();
+    // A switch to Kafka under a controller of 6ae9c69 can delete unread records.
+    List<String> upgradedFirst =
+        version.equals("6ae9c69") && engine.equals("kafka")
+            ? nodes.listRole("controller")
+            : List.of();
+    for (String name : upgradedFirst) {
+      nodes.stopNodes(List.of(name));
+      nodes.startNodes(List.of(name));
+    }
     Process consumer = previous.startConsumer(CONSUMER);
     waitForConsumer();
     CheckedLoad load = cluster.startLoad();
@@ -48,12 +57,14 @@ class UpgradeIT {
 
     // Each zone has a node of every role, so old and new nodes of each role work together.
     upgradeNodes(nodes.listZone("a"));
-    assertThat(listBlockers()).containsAll(nodes.listZone("b")).doesNotContain("query-1");
+    assertThat(listBlockers())
+        .containsAll(listZoneExcept("b", upgradedFirst))
+        .doesNotContain("query-1");
     upgradeNodes(nodes.listZone("b"));
     upgradeNodes(nodes.listZone("c"));
     assertThat(listBlockers()).containsExactly("user:" + CONSUMER);
 
-    for (String name : nodes.listZone("a")) {
+    for (String name : listZoneExcept("a", upgradedFirst)) {
       switches.waitUntilMidSwitch();
       nodes.stopNodes(List.of(name));
       previous.runCommand("local", "start-node", name);
@@ -142,6 +153,12 @@ class UpgradeIT {
 
     cluster.startConsumer(CONSUMER);
     load.assertPromises(cluster.getConsumerOutput(CONSUMER));
+  }
+
+  private List<String> listZoneExcept(String zone, List<String> excludedNames) {
+    return cluster.nodes().listZone(zone).stream()
+        .filter(name -> !excludedNames.contains(name))
+        .toList();
   }
 
   private void waitForConsumer() {
