@@ -1,6 +1,9 @@
 package dev.baton.kafka.client;
 
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.UnavailableException;
 import dev.baton.kafka.fence.ChainAppender;
+import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.log.segment.SegmentAppender;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,23 +26,40 @@ final class KafkaAppender implements SegmentAppender {
   private final AtomicBoolean hasFailed = new AtomicBoolean();
   private volatile boolean isClosed;
 
+  // Guarded by this.
+  private long lastSendMs = ThreadEventLoop.readMonotonicMs();
+  private CompletableFuture<Long> lastConfirmation = CompletableFuture.completedFuture(0L);
+
   KafkaAppender(KafkaSegment segment, ChainAppender chain) {
     this.segment = segment;
     this.chain = chain;
   }
 
   @Override
-  public CompletableFuture<Long> appendRecord(byte[] record) {
-    return chain
-        .appendRecord(record)
-        .whenComplete((offset, failure) -> {
-          if (failure == null) {
-            confirmedEnd.accumulateAndGet(offset + 1, Math::max);
-            scheduleRecording();
-          } else if (!hasFailed.getAndSet(true)) {
-            segment.recordConfirmedEnd(confirmedEnd.get());
-          }
-        });
+  public synchronized CompletableFuture<Long> appendRecord(byte[] record) {
+    long previousSendMs = lastSendMs;
+    lastSendMs = ThreadEventLoop.readMonotonicMs();
+    CompletableFuture<Long> stored = chain.appendRecord(record);
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    lastConfirmation =
+        lastConfirmation
+            .thenCompose(_ -> stored)
+            .thenCompose(offset -> confirmAfterDelay(offset, previousSendMs))
+            .whenComplete((offset, failure) -> {
+              if (failure == null) {
+                result.complete(offset);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result.whenComplete((offset, failure) -> {
+      if (failure == null) {
+        confirmedEnd.accumulateAndGet(offset + 1, Math::max);
+        scheduleRecording();
+      } else if (!hasFailed.getAndSet(true)) {
+        segment.recordConfirmedEnd(confirmedEnd.get());
+      }
+    });
   }
 
   @Override
@@ -51,6 +71,24 @@ final class KafkaAppender implements SegmentAppender {
         .exceptionallyCompose(_ ->
             segment.recordConfirmedEnd(confirmedEnd.get()).thenCompose(_ -> segment.fenceSegment()))
         .thenAccept(_ -> {});
+  }
+
+  /** Brokers may have accepted a loss while this process was paused, which ends the segment. */
+  private CompletableFuture<Long> confirmAfterDelay(long offset, long previousSendMs) {
+    return ThreadEventLoop.readMonotonicMs() - previousSendMs
+            < PartitionSegments.ACCEPTED_LOSS_DELAY_MS
+        ? CompletableFuture.completedFuture(offset)
+        : segment
+            .readExtent()
+            .handle((extent, failure) -> {
+              if (failure != null || extent.hasUnknownEnd() || extent.lostOffset() != null) {
+                throw new UnavailableException(
+                    "offset "
+                        + offset
+                        + " is not confirmed, because Kafka may have lost earlier records");
+              }
+              return offset;
+            });
   }
 
   private void scheduleRecording() {

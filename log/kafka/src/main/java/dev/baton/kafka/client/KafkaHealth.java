@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
-import dev.baton.kafka.metadata.PartitionSegments.Extent;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.Availability;
@@ -154,8 +153,7 @@ final class KafkaHealth {
 
   /** Returns false, after adding a failed check, if only an abandonment can end a segment. */
   private boolean checkSegmentEnds() {
-    long lostCount =
-        Futures.awaitResult(table.listExtents()).stream().filter(Extent::hasUnknownEnd).count();
+    long lostCount = Futures.awaitResult(table.countUnknownEnds());
     if (lostCount > 0) {
       addCheck(
           "durability",

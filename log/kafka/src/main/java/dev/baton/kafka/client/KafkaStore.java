@@ -120,7 +120,8 @@ public final class KafkaStore implements SegmentStore {
         .thenApply(extents ->
             extents.stream()
                 .filter(extent ->
-                    extent.end() != null && extent.limitOffset(extent.end()) < extent.end())
+                    extent.lostOffset() != null
+                        && (extent.end() == null || extent.lostOffset() < extent.end()))
                 .collect(
                     Collectors.toMap(Extent::id, extent -> extent.limitOffset(Long.MAX_VALUE))));
   }

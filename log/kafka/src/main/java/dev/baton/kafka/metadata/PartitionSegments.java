@@ -47,6 +47,9 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
     }
   }
 
+  /** A partition has confirmed nothing for at least this long when a broker accepts its loss. */
+  public static final long ACCEPTED_LOSS_DELAY_MS = 10_000;
+
   /** A confirmed end that no fence reaches, also none of an earlier release. */
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 

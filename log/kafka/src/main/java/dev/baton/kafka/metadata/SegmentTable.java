@@ -1,11 +1,13 @@
 package dev.baton.kafka.metadata;
 
+import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +75,28 @@ public final class SegmentTable {
     return readPartitions()
         .thenApply(partitions ->
             partitions.values().stream().flatMap(segments -> segments.extents().stream()).toList());
+  }
+
+  /**
+   * Counts the segments that wait for an abandonment. An evacuated one has its end in its route.
+   */
+  public CompletableFuture<Long> countUnknownEnds() {
+    return listExtents()
+        .thenCompose(extents ->
+            Futures.collectAll(
+                extents.stream()
+                    .filter(PartitionSegments.Extent::hasUnknownEnd)
+                    .map(extent -> checkCurrent(extent.id()))
+                    .toList()))
+        .thenApply(results -> results.stream().filter(isCurrent -> isCurrent).count());
+  }
+
+  private CompletableFuture<Boolean> checkCurrent(SegmentId id) {
+    return store
+        .readEntry(Tables.ROUTES, id.partition())
+        .thenApply(route ->
+            id.partition() >= 0
+                && route.map(entry -> entry.value().currentSegment().id().equals(id)).orElse(true));
   }
 
   /** Returns the changes that forget all offsets, or nothing if a segment exists. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
+import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.repair.LogState.Integrity;
 import dev.baton.kafka.repair.RepairProtocol.Description;
 import dev.baton.node.NodeCondition;
@@ -234,8 +235,11 @@ public final class DiskRecovery {
       throws IOException {
     String name = log.directory().getName();
     long nowMs = ThreadEventLoop.readMonotonicMs();
-    boolean hasTimedOut =
-        nowMs - firstAttemptMs.computeIfAbsent(name, _ -> nowMs) >= PEER_TIMEOUT_MS;
+    long waitedMs = nowMs - firstAttemptMs.computeIfAbsent(name, _ -> nowMs);
+    boolean hasTimedOut = waitedMs >= PEER_TIMEOUT_MS;
+    boolean isLossAccepted =
+        waitedMs >= PartitionSegments.ACCEPTED_LOSS_DELAY_MS
+            && Files.exists(disk.getOverrideFile());
     Map<Integer, LogState> copies = collectCopies(log, replicas, descriptions);
     while (true) {
       OptionalInt complete =
@@ -244,8 +248,8 @@ public final class DiskRecovery {
               copies,
               hasTimedOut && (isClusterEmpty.getAsBoolean() || !needsBothPeers.getAsBoolean()));
       if (complete.isEmpty()
-          && !(hasTimedOut
-              && (isClusterEmpty.getAsBoolean() || Files.exists(disk.getOverrideFile())))) {
+          && !(hasTimedOut && isClusterEmpty.getAsBoolean())
+          && !isLossAccepted) {
         return false;
       }
       int sourceId =

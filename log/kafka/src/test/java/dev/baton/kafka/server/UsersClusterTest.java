@@ -14,9 +14,12 @@ import dev.baton.common.TestPorts;
 import dev.baton.common.UnavailableException;
 import dev.baton.kafka.client.ClientSettings;
 import dev.baton.kafka.client.PeerSecurity;
+import dev.baton.kafka.metadata.PartitionSegments;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.LostRecordsException;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.HealthCheck.Outcome;
 import dev.baton.log.segment.SegmentAppender;
@@ -24,6 +27,7 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
@@ -309,6 +313,34 @@ class UsersClusterTest {
           .as("the end that a fence must reach")
           .isEqualTo(end);
     }
+  }
+
+  @Test
+  void aWriterThatWasPausedDuringAnAcceptedLossConfirmsNothing() throws InterruptedException {
+    SegmentStore store = openStore("paused");
+    SegmentId id = TestSegments.createId();
+    SegmentAppender appender = awaitResult(store.createSegment(id));
+    long end = TestSegments.getEnd(TestSegments.appendRecords(appender, 5, 100));
+    Thread.sleep(PartitionSegments.ACCEPTED_LOSS_DELAY_MS);
+
+    awaitResult(
+        new SegmentTable(brokers.access.metadata(), "paused")
+            .updatePartition(id.partition(), segments -> segments.withAcceptedLoss(0, end, true)));
+
+    TestSegments.assertAppendFails(appender);
+    assertThat(awaitResult(store.findLostOffsets())).containsEntry(id, end);
+    waitForCheck(store, "durability", Outcome.FAILED);
+    Route evacuated =
+        new Route(
+            id.partition(),
+            3,
+            List.of(Segment.ofOpen(new SegmentId(id.partition(), 2, 0), "green", "ingest-1")));
+    awaitResult(
+        brokers
+            .access
+            .metadata()
+            .updateEntry(Tables.ROUTES, Table.formatKey(id.partition()), _ -> evacuated));
+    waitForCheck(store, "durability", Outcome.PASSED);
   }
 
   @Test

@@ -154,7 +154,10 @@ record DamageInspector(
   private CompletableFuture<Optional<List<LostRange>>> findLostRanges(
       Segment segment, boolean isLastRecordLost) {
     Long offset = lostOffsets.get(segment.id());
-    if (offset == null || segment.end() == null || segment.isWhollyAbandoned()) {
+    if (offset == null
+        || segment.end() == null
+        || segment.isWhollyAbandoned()
+        || offset >= segment.end().position().offset()) {
       return CompletableFuture.completedFuture(
           isLastRecordLost ? Optional.of(List.of()) : Optional.empty());
     }
