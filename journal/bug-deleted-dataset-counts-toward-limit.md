@@ -14,4 +14,7 @@ Taking the smaller replica was rejected: one stalled replica would suspend the l
 
 While a dataset of a large environment is being erased, the size limits undercount that environment, and disks can exceed them by what arrives meanwhile.
 
+A model testing the fix saw that on a full disk such a file would never count, because its erasure lacks space. The erasure then measures its result in memory
+(`limitAppliesToTheKeptEventsIfTheDiskHasNoSpaceForAnErasure`).
+
 Test: `RetentionEvidenceTest.deletedDatasetThatOneReplicaStillStoresDoesNotCount`. Both cases failed before.

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +16,16 @@ final class SettledBlocks {
   /** The size that the rows of a block from {@code firstSequence} on have as a block. */
   private record Suffix(long firstSequence, long sizeBytes) {}
 
+  /** The share of an environment's bytes that a rewrite with {@code deletions} would keep. */
+  private record MeasuredRewrite(EventFilter deletions, double keptShare) {}
+
   private final DataFile file;
 
   /** By environment ID: the block in which its start lies. */
   private final Map<Integer, Suffix> suffixes = new ConcurrentHashMap<>();
 
-  /**
-   * By environment ID: the share of its size that a merge would leave, if the disk is too full for
-   * one.
-   */
-  private final Map<Integer, Double> mergedShares = new ConcurrentHashMap<>();
+  /** By environment ID, if the disk is too full for the rewrite. */
+  private final Map<Integer, MeasuredRewrite> measuredRewrites = new ConcurrentHashMap<>();
 
   /** Null until a size limit needs it. */
   private volatile @Nullable Boolean isMerged;
@@ -43,26 +44,47 @@ final class SettledBlocks {
     isMerged = true;
   }
 
-  /** Merges the blocks in memory, and from then on counts them with the resulting size. */
-  void measureMerge() {
+  /**
+   * If a size limit needs it, merges the unsettled blocks in memory without the datasets that
+   * {@code filters} delete, and from then on counts them with the resulting size.
+   */
+  void measureRewrite(IntFunction<EventFilter> filters) {
+    if (isMerged == null) {
+      return;
+    }
     for (int id : file.listEnvironmentIds().toArray()) {
-      long mergedBytes =
-          FileMerger.measureMergedBytes(
-              file.listBlocks(BlockFilter.ofEnvironment(id), EventFilter.ALL));
-      mergedShares.put(id, Math.min(1, (double) mergedBytes / file.measureBytes(id, 0)));
+      EventFilter deletions = selectDeletions(filters.apply(id));
+      if (!isSettled(id, deletions)) {
+        long mergedBytes =
+            FileMerger.measureMergedBytes(
+                file.listBlocks(BlockFilter.ofEnvironment(id), deletions));
+        double share = Math.min(1, (double) mergedBytes / file.measureBytes(id, 0));
+        measuredRewrites.put(id, new MeasuredRewrite(deletions, share));
+      }
     }
     markMerged();
   }
 
-  /** Applies the result of {@link #measureMerge} to some of an environment's stored bytes. */
+  /** Applies the result of {@link #measureRewrite} to some of an environment's stored bytes. */
   long scaleBytes(int environmentId, long storedBytes) {
-    return (long) (mergedShares.getOrDefault(environmentId, 1.0) * storedBytes);
+    MeasuredRewrite rewrite = measuredRewrites.get(environmentId);
+    return rewrite == null ? storedBytes : (long) (rewrite.keptShare() * storedBytes);
   }
 
-  /** Returns whether the environment's blocks need neither a merge nor a dataset's erasure. */
+  /**
+   * Returns whether no merge or dataset's erasure of unknown effect awaits the environment's
+   * blocks.
+   */
   boolean isSettled(int environmentId, EventFilter kept) {
-    EventFilter deletions = new EventFilter(0, Long.MAX_VALUE, kept.simplifyFrom(0).datasetEnds());
-    return checkMerged() && file.isKnownToPass(environmentId, deletions);
+    EventFilter deletions = selectDeletions(kept);
+    MeasuredRewrite rewrite = measuredRewrites.get(environmentId);
+    return checkMerged()
+        && (file.isKnownToPass(environmentId, deletions)
+            || (rewrite != null && rewrite.deletions().implies(deletions)));
+  }
+
+  private static EventFilter selectDeletions(EventFilter kept) {
+    return new EventFilter(0, Long.MAX_VALUE, kept.simplifyFrom(0).datasetEnds());
   }
 
   /** Returns the environment's blocks that end after {@code fromSequence}, with their sizes. */

@@ -61,7 +61,7 @@ public record ShardWriter(ShardFiles shard) {
     }
     // Only a size limit can free space now, and it needs this file's size.
     try (FileSet files = shard.acquireFiles()) {
-      files.getFile(file).settledBlocks.measureMerge();
+      files.getFile(file).settledBlocks.measureRewrite(shard::getFilter);
     }
   }
 
@@ -133,6 +133,9 @@ public record ShardWriter(ShardFiles shard) {
     long usableBytes = shard.getUsableBytes();
     long outputBytes =
         keptBytes <= usableBytes ? keptBytes : measureUndeletedBytes(file, usableBytes);
+    if (outputBytes > usableBytes) {
+      file.settledBlocks.measureRewrite(shard::getFilter);
+    }
     rewriteFiles(
         List.of(file.info()),
         merger,

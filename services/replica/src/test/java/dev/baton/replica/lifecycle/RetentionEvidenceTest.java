@@ -147,6 +147,25 @@ class RetentionEvidenceTest extends ReplicaScenario {
   }
 
   @Test
+  void limitAppliesToTheKeptEventsIfTheDiskHasNoSpaceForAnErasure() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    for (int flush = 0; flush < 2; flush++) {
+      TestEvents.appendRandomEvents(log, ENVIRONMENT, "debug", 1, 4_000);
+      appendDataset("orders", 1, 4_000);
+    }
+    node.disk.setUsableBytes(2_000);
+    cluster.deleteEvents(ENVIRONMENT, "debug", 4);
+
+    limitStoredBytes(10_000);
+    simulation.advanceTime(60_000);
+    assertThat(countEvents(node)).isEqualTo(2);
+
+    limitStoredBytes(6_000);
+    simulation.advanceTime(60_000);
+    assertThat(countEvents(node)).isEqualTo(1);
+  }
+
+  @Test
   void backlogOfOneReplicaDoesNotDisplaceNewerEventsOfAnotherPartition() {
     cluster = new TestCluster("first", 2);
     cluster.placeReplicas(1, List.of("b"));
