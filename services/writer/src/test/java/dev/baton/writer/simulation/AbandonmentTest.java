@@ -253,6 +253,33 @@ class AbandonmentTest {
     assertResendIsNotRead(0, false);
   }
 
+  @Test
+  @ExpectedFailure(bug = "logfix-3", message = "batches around the gap")
+  void resendOfABatchInAnEarlierSegmentIsRecognizedAfterAllIngestNodesHaveRestarted() {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog log = cluster.startNode("client").log();
+    appendBatch(simulation, log, 1);
+    cluster.sendHandoff(0, "green", List.of());
+    simulation.advanceTime(2_000);
+    cluster.getLogCluster("green").setFault(Fault.DEAD);
+    cluster.ingestNames().forEach(cluster::startNode);
+    simulation.advanceTime(10_000);
+    sendAbandonment(
+        cluster,
+        new Abandonment(
+            cluster.getCurrentSegment(0).id(), 1, RESUME_SEQUENCE, "blue", 3, null, null));
+
+    List.of(1, 2).forEach(number -> appendBatch(simulation, log, number));
+
+    assertThat(readUntil(simulation, log, Checkpoint.START, RESUME_SEQUENCE + 1))
+        .flatMap(ReadResult::batches)
+        .map(logged -> logged.batch().id().low())
+        .as("batches around the gap")
+        .doesNotHaveDuplicates();
+  }
+
   private static void assertResendIsNotRead(long survivingSequence, boolean restartsStandbys) {
     Simulation simulation = new Simulation(1);
     SimulatedCluster cluster =
