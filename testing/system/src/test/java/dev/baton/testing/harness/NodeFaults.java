@@ -214,11 +214,16 @@ public final class NodeFaults {
 
   private void sendSignal(String signal, List<String> names)
       throws IOException, InterruptedException {
+    cluster.logStep("SIG" + signal + " " + names);
+    signalProcesses(signal, findProcesses(names));
+  }
+
+  public static void signalProcesses(String signal, List<ProcessHandle> processes)
+      throws IOException, InterruptedException {
     String pids =
-        findProcesses(names).stream()
+        processes.stream()
             .map(process -> Long.toString(process.pid()))
             .collect(Collectors.joining(" "));
-    cluster.logStep("SIG" + signal + " " + names);
     assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor())
         .as("the exit code of kill")
         .isZero();

@@ -10,13 +10,17 @@ import dev.baton.cli.deploy.ClusterDirectory;
 import dev.baton.cli.local.HeapSizing;
 import dev.baton.cli.local.LocalJvmOptions;
 import dev.baton.cli.local.NodeCommandLine;
+import dev.baton.client.ApiClient;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.TestPorts;
+import dev.baton.metadata.registry.Role;
 import dev.baton.testing.harness.CheckedLoad;
 import dev.baton.testing.harness.Haproxy;
+import dev.baton.testing.harness.NodeFaults;
 import dev.baton.testing.harness.ProcessCluster;
+import dev.baton.verify.api.Deadline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,6 +30,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +96,36 @@ class RollingRestartIT {
     cluster.assertTimeBound("no failed request", () -> assertThat(failures).isEmpty());
     cluster.assertTimeBound(
         "removal within drain_seconds", () -> assertThat(unannouncedStopCount).isZero());
+  }
+
+  @Test
+  void queryOnAFrozenNodeEndsBeforeTheServerTimeout() throws Exception {
+    startCluster();
+    List<NodeSpecification> queryNodes = topology.listNodes(Role.QUERY);
+    topology.nodes().forEach(proxy::waitUntilUp);
+    String key = cluster.admin().createEnvironment("frozen", List.of(0)).queryKey();
+    ApiClient client =
+        cluster
+            .client()
+            .connectUrl(proxy.findUrl(Role.QUERY), key)
+            .withTimeout(Duration.ofMinutes(3));
+    // No replica reaches this position, so the query waits on its node for 15 s.
+    Future<?> query =
+        CompletableFuture.runAsync(
+                () -> client.post("/1/query/__all__", Map.of("min_positions", List.of("0:1000:0"))),
+                Thread::startVirtualThread)
+            .exceptionally(_ -> null);
+    Deadline.after(Duration.ofSeconds(2)).sleepUntilExpired();
+    assertThat(query).isNotDone();
+
+    List<ProcessHandle> frozen =
+        queryNodes.stream().map(node -> processes.get(node.name()).toHandle()).toList();
+    NodeFaults.signalProcesses("STOP", frozen);
+    try {
+      assertThat(query).succeedsWithin(Duration.ofSeconds(45));
+    } finally {
+      NodeFaults.signalProcesses("CONT", frozen);
+    }
   }
 
   private void startCluster() throws Exception {
