@@ -8,7 +8,10 @@ logs the keys that it sees first, and `AlertHistory.knownKeys` keeps them. Keepi
 the three cases no evaluation sees the bucket expire.
 
 **Sums.** An ungrouped `SUM < 50` resolved when traffic stopped, because a sum of nothing is null. `TriggerCondition` now takes it as 0, also in a
-formula. The same false resolution followed when only events without the column kept arriving, with or without groups.
+formula. The same false resolution followed when only events without the column kept arriving.
+
+**Undone (opsfix-2).** The same was at first done for a firing group. A model testing the fix found that a host whose events never have the column then
+kept firing after a pause, although it sent again. Such a group again has no value, and resolves.
 
 **Cost.** A grouped trigger that fires without events reserves 256 KiB for about 4,000 keys, in version 4 of the job state. An ungrouped
 `SUM < N` on a column that no event has now fires.

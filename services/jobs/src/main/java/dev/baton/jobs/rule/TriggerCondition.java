@@ -60,9 +60,8 @@ final class TriggerCondition implements AlertPolicy.Condition {
     }
     if (computeValue(index -> operands[index]).isEmpty()
         && window.getProblem() == null
-        && (isFiring
-            || window.eventCount() == 0
-            || (formula == null && trigger.query().breakdowns() == null))) {
+        && (window.eventCount() == 0
+            || (trigger.query().breakdowns() == null && (isFiring || formula == null)))) {
       for (int index = 0; index < operands.length; index++) {
         if (operands[index] == null && isAdditive(index)) {
           operands[index] = 0L;

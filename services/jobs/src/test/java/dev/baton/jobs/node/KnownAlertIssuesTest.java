@@ -126,4 +126,15 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
         .as("problem of a trigger on two units")
         .contains("unit");
   }
+
+  @Test
+  @ExpectedFailure(bug = "opsfix-3", message = "notifications of the first window")
+  void newTriggerOnALowMaximumWaitsForItsWindow() {
+    putTrigger(
+        formatTrigger("\"calculations\": [{\"op\": \"MAX\", \"column\": \"status\"}]", "<", 300));
+    sendTraffic(10);
+    sendTraffic(10, List.of(Request.ofStatus(500)));
+
+    assertThat(listNotifications()).as("notifications of the first window").isEmpty();
+  }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers on a low value, when events stop. */
@@ -68,14 +69,16 @@ class SilenceTest extends SingleRuleFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"[]", "['duration_ms']"})
-  void lowSumKeepsFiringWhileOnlyOtherEventsArrive(String breakdowns) {
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"[], 1", "['duration_ms'], 2"})
+  void otherEventsResolveALowSumOnlyForAGroup(String breakdowns, int expectedCount) {
     putLowSumTrigger(
         "[{'op': 'SUM', 'column': 'status', 'filters': [{'column': 'status', 'op': '=', 'value': 100}]}], 'breakdowns': "
             + breakdowns);
     sendTraffic(30);
 
-    assertThat(listNotifications()).containsExactly(FIRING);
+    assertThat(listNotifications()).startsWith(FIRING).hasSize(expectedCount);
   }
 
   private void putLowSumTrigger(String calculations) {
