@@ -10,7 +10,9 @@ protobuf's classes showed that unknown fields then made equal values differ.
 **Cost.** A second pass over each data point's attribute names, not measured.
 
 **Two bugs of the first fix,** found by a model testing it. The new field made a running series a second one at the upgrade, so a counter's whole total counted again
-(storefix-1). Only series that start a minute after the finalization now get it; older ones, and those without a start time, stay merged on an upgraded cluster. The kept value
+(storefix-1). The second attempt gave it only to series that start after the finalization. A gauge's first restart then looked like a second series, and its `SUM` doubled
+(storefix-9). So only a cluster that was created at level 4 keeps hidden values, and the bug remains on upgraded ones. Not tried: a series ID that ignores these fields
+unless two points would collide. The kept value
 also replaced a real attribute named `resource.NAME` (storefix-3), which now wins.
 
-**Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesFromBeforeTheFinalizationKeepsItsFields` and `hiddenValueReplacesNoAttributeOfItsNewName`.
+**Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesOfAnUpgradedClusterKeepsItsFields` and `hiddenValueReplacesNoAttributeOfItsNewName`.

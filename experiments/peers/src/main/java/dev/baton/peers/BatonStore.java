@@ -100,7 +100,7 @@ final class BatonStore implements ColumnStore {
                 new Slice(body, 0, body.length),
                 System.currentTimeMillis(),
                 FeatureGate.SUPPORTED_LEVEL,
-                Long.MIN_VALUE))
+                true))
         .batch();
   }
 

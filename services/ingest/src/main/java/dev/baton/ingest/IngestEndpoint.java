@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request of one protocol from its head to its ack: admit, buffer, encode, append. */
@@ -66,7 +65,7 @@ final class IngestEndpoint implements StreamingHandler {
       MappedAppender appender,
       UsageCounters usage,
       FeatureGate features,
-      LongSupplier minNewSeriesStartNs,
+      BooleanSupplier keepsHiddenAttributes,
       BooleanSupplier arePeersPreferable,
       int maxBodyBytes) {}
 
@@ -210,7 +209,7 @@ final class IngestEndpoint implements StreamingHandler {
           payload.bytes(),
           System.currentTimeMillis(),
           pipeline.features().level(),
-          pipeline.minNewSeriesStartNs().getAsLong());
+          pipeline.keepsHiddenAttributes().getAsBoolean());
     }
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {

@@ -36,19 +36,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /** Serves OTLP and the Events API on a node's client port. */
 public final class IngestService {
   /** A heap smaller than this multiple of the request limit lowers the limit. */
   private static final int HEAP_PER_BODY_BYTE = 7;
-
-  /** Every ingest node knows of a finalization after this time. */
-  private static final long FINALIZATION_DELAY_MS = 60_000;
 
   private IngestService() {}
 
@@ -85,7 +81,7 @@ public final class IngestService {
             new MappedAppender(windows, loop),
             usage,
             node.cluster().watchFeatures(),
-            watchNewSeriesStartNs(node),
+            watchHiddenAttributes(node),
             () -> node.health().hasFailedLinks() || node.health().isAboveShare(),
             maxBodyBytes);
     MeterRegistry meters = node.cluster().meters();
@@ -146,18 +142,14 @@ public final class IngestService {
             "team", Map.of("name", "Baton", "slug", "baton")));
   }
 
-  /** See {@code Submission.minNewSeriesStartNs}. */
-  private static LongSupplier watchNewSeriesStartNs(NodeContext node) {
+  private static BooleanSupplier watchHiddenAttributes(NodeContext node) {
     TableCache<ClusterSettings> cache = node.cluster().awaitTable(Tables.SETTINGS);
-    return () -> {
-      ClusterSettings settings = cache.getValue(Tables.SINGLETON_KEY).orElse(null);
-      if (settings == null || settings.resolveFeatureLevel() < Feature.HIDDEN_ATTRIBUTES.level()) {
-        return Long.MAX_VALUE;
-      }
-      Long finalizedMs = settings.level4TimeMs();
-      return finalizedMs == null
-          ? Long.MIN_VALUE
-          : TimeUnit.MILLISECONDS.toNanos(finalizedMs + FINALIZATION_DELAY_MS);
-    };
+    return () ->
+        cache
+            .getValue(Tables.SINGLETON_KEY)
+            .filter(settings ->
+                settings.resolveFeatureLevel() >= Feature.HIDDEN_ATTRIBUTES.level()
+                    && settings.level4TimeMs() == null)
+            .isPresent();
   }
 }

@@ -90,7 +90,7 @@ class BatchFuzzTest {
             new Slice(body, 0, body.length),
             ARRIVAL_TIME.toEpochMilli(),
             seed % 5 == 0 ? FeatureGate.INITIAL_LEVEL : FeatureGate.SUPPORTED_LEVEL,
-            Long.MIN_VALUE);
+            true);
     Batch batch = reusedEncoder.encodeBatch(request).batch();
     assertThat(TestBatches.readEvents(batch)).as("seed %d", seed).isEqualTo(expected);
     try (BatchEncoder newEncoder = new BatchEncoder(Limits.MAX_REQUEST_BYTES)) {

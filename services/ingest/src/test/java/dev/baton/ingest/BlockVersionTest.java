@@ -26,7 +26,7 @@ class BlockVersionTest {
             new Slice(body, 0, body.length),
             0,
             featureLevel,
-            Long.MIN_VALUE);
+            true);
     try (BatchEncoder encoder = new BatchEncoder(1 << 20)) {
       assertThat(encoder.encodeBatch(request).batch().payload()[VERSION_OFFSET])
           .isEqualTo(expectedVersion);

@@ -229,7 +229,7 @@ class IngestServiceTest extends IngestNodeFixture {
               new MappedAppender(new AppendWindows(log, () -> 1, 56 << 20), loop),
               new UsageCounters(),
               FeatureGate.ALL_ENABLED,
-              () -> Long.MIN_VALUE,
+              () -> true,
               () -> false,
               8 << 20);
       node.http()

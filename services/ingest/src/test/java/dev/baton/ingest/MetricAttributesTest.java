@@ -4,6 +4,7 @@ import static dev.baton.ingest.OtlpRequests.formatAttribute;
 import static dev.baton.ingest.OtlpRequests.wrapRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.metadata.MetadataStore;
@@ -23,7 +24,6 @@ class MetricAttributesTest extends IngestNodeFixture {
     "meta.signal_type, metric",
     "metric.temporality, ''",
     "metric.monotonic, ''",
-    "metric.unit, ''",
     "metric.start_time_unix_nano, ''"
   })
   void attributeDoesNotReplaceTheDescriptionOfAMetric(String name, String expected) {
@@ -33,6 +33,12 @@ class MetricAttributesTest extends IngestNodeFixture {
     assertThat(readValues(body, name)).containsExactly(expected, expected, expected);
     assertThat(readValues(body, "attribute." + name))
         .containsExactly("business", "business", "shared");
+  }
+
+  @Test
+  void attributeSetsTheUnitAsInEarlierReleases() {
+    String body = wrapRecords(Signal.METRICS, "", formatPoint("metric.unit", "ms"));
+    assertThat(readValues(body, "metric.unit")).containsExactly("ms");
   }
 
   @Test
@@ -67,16 +73,9 @@ class MetricAttributesTest extends IngestNodeFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "999, false", "1030, false", "1100, true"})
-  void seriesFromBeforeTheFinalizationKeepsItsFields(long startSecond, boolean hasHiddenValue) {
-    MetadataStore metadata = node.cluster().metadata();
-    metadata
-        .updateEntry(
-            Tables.SETTINGS,
-            Tables.SINGLETON_KEY,
-            _ -> new ClusterSettings("test", 16, 1, "blue").withFinalization(1_000_000))
-        .join();
-    metadata.refreshCaches().join();
+  @CsvSource({"0", "999", "1100"})
+  void seriesOfAnUpgradedClusterKeepsItsFields(long startSecond) {
+    storeUpgradedSettings();
     String point =
         "{'startTimeUnixNano':%de9,'attributes':[%s]}"
             .formatted(startSecond, formatAttribute("host", "db"));
@@ -88,7 +87,35 @@ class MetricAttributesTest extends IngestNodeFixture {
                 .getFirst()
                 .required("data")
                 .has("resource.host"))
-        .isEqualTo(hasHiddenValue);
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "connectors-3", message = "points of two resources")
+  void resourcesOfAnUpgradedClusterStayDistinct() {
+    storeUpgradedSettings();
+    for (String host : List.of("web-1", "web-2")) {
+      postJson(
+          "/v1/metrics",
+          wrapRecords(Signal.METRICS, formatAttribute("host", host), formatPoint("host", "db")));
+    }
+
+    assertThat(log.appends)
+        .hasSize(2)
+        .map(append -> TestBatches.readEvents(append.batch()).getFirst().get("data"))
+        .as("points of two resources")
+        .doesNotHaveDuplicates();
+  }
+
+  private void storeUpgradedSettings() {
+    MetadataStore metadata = node.cluster().metadata();
+    metadata
+        .updateEntry(
+            Tables.SETTINGS,
+            Tables.SINGLETON_KEY,
+            _ -> new ClusterSettings("test", 16, 1, "blue").withFinalization(1_000_000))
+        .join();
+    metadata.refreshCaches().join();
   }
 
   private static String formatPoint(String key, String value) {

@@ -113,7 +113,7 @@ final class SampleRatesTest {
                   slice,
                   arrivalTimeMs,
                   FeatureGate.SUPPORTED_LEVEL,
-                  Long.MIN_VALUE))
+                  true))
           .batch();
     }
   }

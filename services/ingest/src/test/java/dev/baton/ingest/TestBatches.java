@@ -56,7 +56,7 @@ public final class TestBatches {
             new Slice(padded, 5, body.length),
             ARRIVAL_TIME.toEpochMilli(),
             FeatureGate.INITIAL_LEVEL,
-            Long.MIN_VALUE));
+            true));
   }
 
   public static List<JsonNode> decodeEvents(BodyDecoder decoder, byte[] body) {

@@ -7,8 +7,8 @@ import dev.baton.common.FeatureGate;
  *
  * @param idempotencyKey empty if the client sent none
  * @param featureLevel the cluster's level at the arrival, which selects the format
- * @param minNewSeriesStartNs a metric series with an earlier start may have points from before
- *     feature level 4, so it must get no field that those lack
+ * @param keepsHiddenAttributes false on a cluster from before feature level 4, where a new field
+ *     would split the stored metric series
  */
 public record Submission(
     int environmentId,
@@ -18,7 +18,7 @@ public record Submission(
     Slice body,
     long arrivalTimeMs,
     int featureLevel,
-    long minNewSeriesStartNs) {
+    boolean keepsHiddenAttributes) {
   public Submission(
       int environmentId,
       String idempotencyKey,
@@ -34,7 +34,7 @@ public record Submission(
         body,
         arrivalTimeMs,
         FeatureGate.SUPPORTED_LEVEL,
-        Long.MIN_VALUE);
+        true);
   }
 
   FeatureGate features() {

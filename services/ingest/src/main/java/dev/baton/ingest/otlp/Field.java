@@ -85,7 +85,6 @@ enum Field {
       List.of(
           SIGNAL_TYPE,
           METRIC_NAME,
-          METRIC_UNIT,
           METRIC_TYPE,
           METRIC_TEMPORALITY,
           METRIC_MONOTONIC,

@@ -243,7 +243,7 @@ final class MetricDecoder implements RecordDecoder {
     if (startTimeNs > 0) {
       builder.putLong(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
     }
-    if (sink.isNewSeries(startTimeNs)) {
+    if (sink.keepsHiddenAttributes()) {
       input.rewindTo(start);
       hiddenAttributes.putHiddenValues(type.attributesTag());
     }
