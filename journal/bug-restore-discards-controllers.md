@@ -12,6 +12,8 @@ although the controllers and the log were intact.
 The command first reads ZooKeeper's files into an image, which the controller offers to the restore like a copy. Damaged files are skipped with a warning, and so is,
 silently, a cluster that formed on empty disks. Old files do no harm: a newer copy wins, and otherwise the nodes refuse them.
 
+The first version let ZooKeeper's error for a flipped byte in a transaction log end the command. A model testing the fix found that (opsfix-1).
+
 An option that installs only replicas was the alternative, but the documented command would have stayed harmful.
 
 ## Cost

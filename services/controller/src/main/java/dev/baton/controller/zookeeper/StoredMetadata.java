@@ -21,18 +21,24 @@ public final class StoredMetadata {
    *
    * @throws CorruptDataException if its files are damaged
    */
-  public static MetadataImage readImage(Path directory) throws IOException {
+  public static MetadataImage readImage(Path directory) {
+    try {
+      return loadImage(directory);
+    } catch (IOException | RuntimeException e) {
+      // ZooKeeper reports damage with either kind.
+      throw new CorruptDataException("cannot read " + directory + ": " + e, e);
+    }
+  }
+
+  private static MetadataImage loadImage(Path directory) throws IOException {
     Path files = directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
     ZooKeeperConfiguration.configurePacketLimit();
-    try {
-      if (!Files.exists(files)
-          || VerifiedFiles.verifyDirectory(files, SyncRecord.EMPTY).snapshotZxid()
-              == SyncRecord.NO_SNAPSHOT) {
-        return MetadataImage.EMPTY;
-      }
-    } catch (IOException e) {
-      throw new CorruptDataException("cannot read " + files + ": " + e, e);
+    if (!Files.exists(files)
+        || VerifiedFiles.verifyDirectory(files, SyncRecord.EMPTY).snapshotZxid()
+            == SyncRecord.NO_SNAPSHOT) {
+      return MetadataImage.EMPTY;
     }
+
     GuardedTree tree = new GuardedTree();
     FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
     try {

@@ -31,6 +31,7 @@ import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.rpc.NettyRpcClient;
 import dev.baton.transport.rpc.RpcServer;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -282,6 +283,16 @@ class MetadataIdentityTest {
     assertThat(image.readTable(TABLE).get("a")).hasSameHashCodeAs(value);
     assertThat(image.findSettings()).isEqualTo(expected.findSettings());
     assertThat(image.zxid()).isGreaterThanOrEqualTo(expected.zxid());
+    try (DirectoryStream<Path> logs =
+        Files.newDirectoryStream(ensemble.getDisk(leaderIndex).resolve("version-2"), "log.*")) {
+      for (Path log : logs) {
+        byte[] content = Files.readAllBytes(log);
+        content[40] ^= 1;
+        Files.write(log, content);
+      }
+    }
+    assertThatThrownBy(() -> StoredMetadata.readImage(ensemble.getDisk(leaderIndex)))
+        .isInstanceOf(CorruptDataException.class);
     ensemble.damageDisk(leaderIndex);
     assertThatThrownBy(() -> StoredMetadata.readImage(ensemble.getDisk(leaderIndex)))
         .isInstanceOf(CorruptDataException.class);
