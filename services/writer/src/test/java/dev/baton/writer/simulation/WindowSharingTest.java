@@ -1,0 +1,41 @@
+package dev.baton.writer.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.ExpectedFailure;
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.log.write.WriterLimits;
+import org.junit.jupiter.api.Test;
+
+/** How the environments of a partition share its deduplication window. */
+class WindowSharingTest {
+  private static final int MAX_ID_COUNT = 50;
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          new Simulation(1),
+          3,
+          1,
+          new WriterLimits(
+              1_024, 16_384, 1_500, WriterLimits.DEFAULT.deduplicationWindowMs(), MAX_ID_COUNT));
+
+  @Test
+  @ExpectedFailure(bug = "tenants-3", message = "ack for the quiet environment")
+  void environmentThatFillsTheWindowBlocksNoOther() {
+    assertThat(appendBatch(2, 0)).isTrue();
+    for (int index = 0; index < 2 * MAX_ID_COUNT; index++) {
+      appendBatch(1, index);
+    }
+
+    assertThat(appendBatch(2, 1)).as("ack for the quiet environment").isTrue();
+  }
+
+  private boolean appendBatch(int environmentId, int index) {
+    Batch batch = new Batch(new BatchId(environmentId, index), environmentId, 1, new byte[10]);
+    var ack = cluster.getNode("ingest-0").log().appendBatch(0, batch, 2_000);
+    cluster.simulation().advanceTime(3_000);
+    return ack.isDone() && !ack.isCompletedExceptionally();
+  }
+}
