@@ -89,6 +89,8 @@
           <argLine>-Xmx4g @${maven.multiModuleProjectDirectory}/bin/jvm.options</argLine>
           <forkCount>${system.test.forks}</forkCount>
           <reuseForks>false</reuseForks>
+          <!-- UpgradeIT is by far the longest class, so it must be among the first. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <system.test.fork>0${surefire.forkNumber}</system.test.fork>
           </systemPropertyVariables>
