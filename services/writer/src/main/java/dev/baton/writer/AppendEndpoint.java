@@ -31,7 +31,6 @@ final class AppendEndpoint {
   private final RateLimits limits;
   private final IntFunction<Optional<PartitionAgent.Writing>> writers;
   private long unconfirmedBytes;
-  private long maxIdCountPerWindow = Long.MAX_VALUE;
 
   AppendEndpoint(
       SupervisorContext host,
@@ -42,8 +41,19 @@ final class AppendEndpoint {
     this.writers = writers;
   }
 
-  void setWindowLimit(long idCount) {
-    maxIdCountPerWindow = idCount;
+  /** Returns the cause and the remedy if {@code partition} refuses batches for lack of memory. */
+  Optional<String> describeRefusals(int partition) {
+    if (host.writers().retainedRecords().isFullFor(partition)) {
+      return Optional.of(
+          "partition %d refuses batches until one of its replicas has read and stored the events in this node's memory; start its query nodes, or replace them with baton node remove NAME"
+              .formatted(partition));
+    }
+    return writers
+        .apply(partition)
+        .flatMap(writing -> writing.shares().findRefusedEnvironment())
+        .map(id ->
+            "environment \"%s\" has used its share of the deduplication window of partition %d, and gets 429 there; make it send larger batches, or add ingest nodes or heap"
+                .formatted(host.getEnvironmentName(id), partition));
   }
 
   CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
@@ -95,11 +105,20 @@ final class AppendEndpoint {
     if (exceededLimit != null) {
       return declineBatch(writing, AppendReply.Declined.Cause.THROTTLED, exceededLimit);
     }
+    // A retry would also hold the sender's later batches, which may belong to other environments.
+    if (!writing.shares().admitBatch(batch.environmentId())) {
+      return declineBatch(
+          writing,
+          AppendReply.Declined.Cause.THROTTLED,
+          "the environment's requests of the last 16 minutes have used its share of the deduplication window of partition %d; send fewer and larger batches"
+              .formatted(request.partition()));
+    }
     int byteCount = BinaryFields.measureBatch(batch);
     unconfirmedBytes += byteCount;
     CompletableFuture<Position> ack = writer.appendBatch(batch);
     if (!ack.isCompletedExceptionally()) {
       limits.chargeBatch(request.partition(), batch);
+      writing.shares().chargeBatch(batch.environmentId());
     }
     return toReply(writing, ack.whenComplete((_, _) -> unconfirmedBytes -= byteCount));
   }
@@ -126,11 +145,6 @@ final class AppendEndpoint {
       return "the memory of "
           + host.nodeName()
           + " is full of events that no query node has read and stored";
-    }
-    if (writing.state().window().idCount() >= maxIdCountPerWindow) {
-      return "the deduplication windows on "
-          + host.nodeName()
-          + " are full; send larger batches, or add ingest nodes or heap";
     }
     return null;
   }

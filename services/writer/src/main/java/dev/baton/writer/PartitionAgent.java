@@ -54,7 +54,12 @@ final class PartitionAgent {
 
   private record Acquiring(Acquisition action) implements Phase {}
 
-  record Writing(PartitionWriter writer, Handoff handoff, PartitionState state, SenderTable senders)
+  record Writing(
+      PartitionWriter writer,
+      Handoff handoff,
+      PartitionState state,
+      SenderTable senders,
+      WindowShares shares)
       implements Phase {}
 
   private final SupervisorContext host;
@@ -316,7 +321,13 @@ final class PartitionAgent {
     PartitionWriter writer =
         new PartitionWriter(host.writers(), state, segment, this::handleWriterStop);
     Handoff handoff = new Handoff(host.writers(), writer);
-    phase = new Writing(writer, handoff, state, new SenderTable());
+    phase =
+        new Writing(
+            writer,
+            handoff,
+            state,
+            new SenderTable(),
+            new WindowShares(state, host.writers().limits().maxIdCountPerNode()));
     phaseNumber++;
     evacuator.setWriter(writer);
     failureCount = 0;

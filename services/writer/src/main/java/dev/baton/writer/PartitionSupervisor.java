@@ -7,6 +7,7 @@ import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.HeartbeatRequest;
 import dev.baton.logclient.protocol.Ownership;
 import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionStatus;
 import io.micrometer.core.instrument.Gauge;
@@ -49,6 +50,7 @@ public final class PartitionSupervisor {
   private volatile Status status =
       new Status(List.of(), List.of("the writers have not started"), 0, 0);
   private volatile long medianAppendAgeMs;
+  private volatile List<NodeCondition> conditions = List.of();
   private long tickCount;
 
   private boolean isStopping;
@@ -88,6 +90,7 @@ public final class PartitionSupervisor {
     heartbeats.setRoundTripListener(evidence.peers()::recordReply);
     node.health().addLatencySource(() -> medianAppendAgeMs);
     node.health().addReadinessCheck(() -> status.problems());
+    node.health().addConditionSource(() -> conditions);
     node.health().addPartitionSource(() -> status.writing());
     Gauge.builder("baton.writer.partitions", () -> status.writing().size())
         .description("Partitions that this node writes")
@@ -129,10 +132,9 @@ public final class PartitionSupervisor {
     }
     if (tickCount++ % TICKS_PER_HEARTBEAT == 0) {
 
-      WindowBudget.Usage usage = budget.adjustCopies(active.listAgents());
-      endpoints.setWindowLimit(usage.maxIdCountPerWindow());
+      long idCount = budget.adjustCopies(active.listAgents());
       sendHeartbeats();
-      publishStatus(usage.idCount());
+      publishStatus(idCount);
     }
     if (!stopped.isDone()) {
       host.loop().schedule(TIMEOUTS.tickMs(), this::runTick);
@@ -187,6 +189,8 @@ public final class PartitionSupervisor {
                       writing.state().stamp().recoveryStart(),
                       writing.writer().getMaxAckLatencyMs())));
     }
+    conditions =
+        endpoints.listConditions(statuses.stream().map(PartitionStatus::partition).toList());
     long unroutedCount =
         agents.stream().filter(agent -> agent.getOwnership().equals(Ownership.UNKNOWN)).count();
     List<String> problems = new ArrayList<>();

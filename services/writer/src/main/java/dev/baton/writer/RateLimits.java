@@ -31,6 +31,7 @@ final class RateLimits {
 
   private record Throttles(Map<Flow, Long> maxLoads, long expiryMs) {}
 
+  private final SupervisorContext host;
   private final EventLoop loop;
   private final TableCache<Environment> environments;
   private final FeatureGate features;
@@ -41,6 +42,7 @@ final class RateLimits {
   private volatile Throttles throttles = new Throttles(Map.of(), 0);
 
   RateLimits(SupervisorContext host, TrafficMeter meter) {
+    this.host = host;
     this.loop = host.loop();
     this.environments = host.environments();
     this.features = host.features();
@@ -153,11 +155,7 @@ final class RateLimits {
   }
 
   private NodeCondition describeThrottle(Flow flow, long maxLoad) {
-    String name =
-        environments
-            .getValue(flow.environmentId())
-            .map(Environment::name)
-            .orElse(Integer.toString(flow.environmentId()));
+    String name = host.getEnvironmentName(flow.environmentId());
     return new NodeCondition(
         NodeCondition.Kind.DEGRADED,
         "environment \"%s\" overloads the replicas of partition %d, and is throttled to about %d events/s there; give it more partitions or a quota, or add query nodes"

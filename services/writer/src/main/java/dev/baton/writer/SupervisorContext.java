@@ -82,6 +82,13 @@ public record SupervisorContext(
     return nodes.getValue(nodeName).map(NodeInfo::zone).orElse("");
   }
 
+  String getEnvironmentName(int environmentId) {
+    return environments
+        .getValue(environmentId)
+        .map(Environment::name)
+        .orElse(Integer.toString(environmentId));
+  }
+
   Optional<Route> findCachedRoute(int partition) {
     return writers.routes().getCachedRoute(partition).map(Versioned::value);
   }

@@ -11,14 +11,14 @@ record WindowBudget(long maxIdCount) {
   private static final double DROP_THRESHOLD = 0.9;
   private static final double RESUME_THRESHOLD = 0.8;
 
-  /** The IDs that a node holds, and the size up to which each of its windows may grow. */
-  record Usage(long idCount, long maxIdCountPerWindow) {}
+  /** What other windows cannot take from a writer's, as a fraction of the mean size. */
+  private static final double RESERVED_FRACTION = 1.0 / 16;
 
   /**
    * Drops as many copies as needed, or resumes one that fits. Once the windows fill the budget,
-   * only those below the mean size may grow.
+   * only those below the mean size may grow. Returns the number of IDs that the node holds.
    */
-  Usage adjustCopies(List<PartitionAgent> agents) {
+  long adjustCopies(List<PartitionAgent> agents) {
     LongSummaryStatistics windows =
         agents.stream()
             .mapToLong(agent -> agent.state().window().idCount())
@@ -39,6 +39,19 @@ record WindowBudget(long maxIdCount) {
         agent.stopWindowReplication();
       }
     }
-    return new Usage(idCount, idCount < maxIdCount ? maxIdCount : maxIdCount / windowCount);
+    limitWindows(agents, maxIdCount - idCount, maxIdCount / Math.max(1, windowCount));
+    return idCount;
+  }
+
+  private static void limitWindows(
+      List<PartitionAgent> agents, long freeIdCount, long meanIdCount) {
+    agents.stream()
+        .flatMap(agent -> agent.getWriting().stream())
+        .forEach(writing ->
+            writing
+                .shares()
+                .setLimit(
+                    Math.max(meanIdCount, writing.state().window().idCount() + freeIdCount),
+                    (long) (RESERVED_FRACTION * meanIdCount)));
   }
 }

@@ -15,6 +15,7 @@ import dev.baton.logclient.protocol.TailReport;
 import dev.baton.logclient.protocol.TailRequest;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +66,12 @@ final class WriterEndpoints {
     transport.serveMethod(node, CapacityTrial.METHOD, trial -> handleTrial(trial, node));
   }
 
-  void setWindowLimit(long idCount) {
-    appends.setWindowLimit(idCount);
+  /** Returns why this node's writers of {@code partitions} refuse batches. */
+  List<NodeCondition> listConditions(List<Integer> partitions) {
+    return partitions.stream()
+        .flatMap(partition -> appends.describeRefusals(partition).stream())
+        .map(message -> new NodeCondition(NodeCondition.Kind.DEGRADED, message))
+        .toList();
   }
 
   private CompletableFuture<List<TailReply>> handleTails(List<TailRequest> requests) {

@@ -23,7 +23,7 @@ public final class DeduplicationWindow {
   private BatchIdList ids = new BatchIdList(0);
   private int[] slots = new int[MIN_SLOT_COUNT];
 
-  long firstIndex() {
+  public long firstIndex() {
     return ids.firstIndex();
   }
 

@@ -2,11 +2,11 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How the environments of a partition share its deduplication window. */
@@ -22,7 +22,6 @@ class WindowSharingTest {
               1_024, 16_384, 1_500, WriterLimits.DEFAULT.deduplicationWindowMs(), MAX_ID_COUNT));
 
   @Test
-  @ExpectedFailure(bug = "tenants-3", message = "ack for the quiet environment")
   void environmentThatFillsTheWindowBlocksNoOther() {
     assertThat(appendBatch(2, 0)).isTrue();
     for (int index = 0; index < 2 * MAX_ID_COUNT; index++) {
@@ -30,6 +29,39 @@ class WindowSharingTest {
     }
 
     assertThat(appendBatch(2, 1)).as("ack for the quiet environment").isTrue();
+  }
+
+  @Test
+  void newWriterAlsoRefusesTheLargestEnvironmentFirst() {
+    countAcks(1, 0);
+    cluster.ingestNames().forEach(cluster::startNode);
+    cluster.simulation().advanceTime(10_000);
+
+    assertThat(appendBatch(2, 0)).isTrue();
+    assertThat(countAcks(1, MAX_ID_COUNT)).isLessThan(MAX_ID_COUNT / 10);
+    assertThat(appendBatch(2, 1)).isTrue();
+  }
+
+  @Test
+  void environmentRegainsItsShareWhenItsIdsExpire() {
+    assertThat(countAcks(1, 0)).isEqualTo(MAX_ID_COUNT * 4 / 5);
+    assertThat(appendBatch(1, 0)).as("ack for a resend").isTrue();
+
+    cluster.simulation().advanceTime(WriterLimits.DEFAULT.deduplicationWindowMs());
+
+    assertThat(countAcks(1, MAX_ID_COUNT)).isEqualTo(MAX_ID_COUNT * 4 / 5);
+  }
+
+  @Test
+  void manyEnvironmentsDoNotExceedTheBudget() {
+    assertThat(IntStream.range(1, 2 * MAX_ID_COUNT).filter(id -> appendBatch(id, 0)).count())
+        .isEqualTo(MAX_ID_COUNT);
+  }
+
+  private long countAcks(int environmentId, int firstIndex) {
+    return IntStream.range(firstIndex, firstIndex + MAX_ID_COUNT)
+        .filter(index -> appendBatch(environmentId, index))
+        .count();
   }
 
   private boolean appendBatch(int environmentId, int index) {
