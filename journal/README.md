@@ -77,6 +77,7 @@ code of its time, so some names in it no longer exist.
 
 ## Checks
 
+- [Contradictions in the manual of d2bc3f6c](contradictions.md)
 - [Checking the promises from outside](checker.md)
 - [Long simulation runs and broken builds](simulations.md)
 - [Fault runs on separate machines](fault-runs.md)
@@ -89,6 +90,7 @@ code of its time, so some names in it no longer exist.
 
 ## Cost and scale
 
+- [What the fixes since d2bc3f6c cost together](cost-of-fixes.md)
 - [The baseline](baseline.md)
 - [Figures of the releases before 0.2.0](past-figures.md)
 - [Choosing a layout](layouts.md)

@@ -1,0 +1,13 @@
+# What the fixes since d2bc3f6c cost together
+
+Several fixes add work to the path of an event, so the builds took turns on one otherwise idle machine of 32 cores:
+
+```sh
+bin/baton bench --workload fleet --rate 100000 --duration 30 --no-switch
+```
+
+| Candidate | Its CPU per event, µs | d2bc3f6c in the same series | Ratio of the medians |
+| --- | --- | --- | --- |
+| 286bedd8 | 40.0, 39.5, 40.2 | 45.2, 39.0, 38.5 | 1.03 |
+
+The difference lies within the range of d2bc3f6c's own runs. The peak rate was not measured. Each bug's file has what its fix costs in availability.
