@@ -146,6 +146,13 @@ public final class FakeCluster {
             info, new NodeStatus(NodeStatus.Phase.RUNNING, List.of(), List.of()), 0, 60_000, 0, 0));
   }
 
+  /** Adds a server of {@code logCluster} that answers, but has not finished its start. */
+  public void addStartingServer(String name, String logCluster) {
+    startNode(
+        new NodeInfo(name, Role.LOG, "a", new Endpoint(name, 1), "http://" + name, logCluster));
+    setStatus(name, NodeStatus.Phase.STARTING, List.of());
+  }
+
   public void setHeadroom(String name, Headroom headroom) {
     NodeStatus status =
         new NodeStatus(NodeStatus.Phase.RUNNING, List.of(), List.of(), List.of(), null, headroom);

@@ -17,7 +17,6 @@ import dev.baton.logclient.protocol.RetainedRead;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
 import dev.baton.node.NodeContext;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,12 +61,7 @@ record EvacuationEndpoints(
                 .toList())
         .thenComposeAsync(
             replies ->
-                agent.abandonSegment(
-                    command,
-                    replies.stream()
-                        .flatMap(List::stream)
-                        .sorted(Comparator.comparingLong(run -> run.getEndSequence(0)))
-                        .toList()),
+                agent.abandonSegment(command, replies.stream().flatMap(List::stream).toList()),
             host.loop());
   }
 

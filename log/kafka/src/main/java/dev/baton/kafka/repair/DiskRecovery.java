@@ -121,7 +121,7 @@ public final class DiskRecovery {
     } else if (!completeLog(log, replicas, descriptions)) {
       // Peers of release 0.1.0 answer only through Kafka.
       if (log.state().integrity() == Integrity.INTACT || !isRedundant.getAsBoolean()) {
-        throw new UnavailableException(describeWait(log, replicas, descriptions));
+        throw createWaitException(List.of(describeWait(log, replicas, descriptions)));
       }
       repaired.put(name, repairer.keepValidPrefix(log, replicas.topicId()));
     }
@@ -156,7 +156,7 @@ public final class DiskRecovery {
             .flatMap(Optional::stream)
             .toList();
     if (!waits.isEmpty()) {
-      throw new UnavailableException(summarizeProblems(waits));
+      throw createWaitException(waits);
     }
   }
 
@@ -310,6 +310,12 @@ public final class DiskRecovery {
       }
     });
     return copies;
+  }
+
+  private UnavailableException createWaitException(List<String> waits) {
+    return new UnavailableException(
+        "%s; start the missing servers; if they cannot return, create the file %s to continue with the longest valid copy"
+            .formatted(summarizeProblems(waits), disk.getOverrideFile()));
   }
 
   private String describeWait(

@@ -8,6 +8,7 @@ import dev.baton.log.format.IdRun;
 import dev.baton.log.format.RecordState;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -89,14 +90,14 @@ public final class PartitionState {
    * {@code lostRanges}, so that only the resend of a lost batch is stored. The others get new
    * indexes, which makes every standby discard its window.
    *
-   * @param laterRuns surviving IDs that this state may lack, by their first sequence
+   * @param otherRuns IDs that this state may lack, in any order
    */
   public PartitionState copyWithoutIds(
-      List<SequenceRange> lostRanges, List<IdRun> laterRuns, Checkpoint newEnd, int epoch) {
+      List<SequenceRange> lostRanges, List<IdRun> otherRuns, Checkpoint newEnd, int epoch) {
     Position recoveryStart = new Position(epoch, 0);
     long batchCount = RecordState.afterGap(newEnd, epoch, recoveryStart).batchCount();
     List<IdRun> runs = new ArrayList<>();
-    List<IdRun> candidates = appendLaterRuns(laterRuns);
+    List<IdRun> candidates = mergeRuns(otherRuns);
     BitSet survivors = findSurvivors(candidates, lostRanges);
     int candidateCount = 0;
     for (IdRun run : candidates) {
@@ -123,17 +124,37 @@ public final class PartitionState {
     return copy;
   }
 
-  private List<IdRun> appendLaterRuns(List<IdRun> laterRuns) {
-    List<IdRun> runs =
-        new ArrayList<>(window.copyRuns(0, window.idCount(), FeatureGate.ALL_ENABLED));
-    long lastSequence = window.getLastSequence();
-    for (IdRun run : laterRuns) {
+  /** Returns the window's IDs, and those of {@code otherRuns} before and after it, in log order. */
+  private List<IdRun> mergeRuns(List<IdRun> otherRuns) {
+    List<IdRun> windowRuns = window.copyRuns(0, window.idCount(), FeatureGate.ALL_ENABLED);
+    long firstSequence = windowRuns.isEmpty() ? 0 : windowRuns.getFirst().getEndSequence(0);
+    List<IdRun> runs = selectIdsBetween(otherRuns, 0, firstSequence);
+    runs.addAll(windowRuns);
+    runs.addAll(selectIdsBetween(otherRuns, window.getLastSequence(), Long.MAX_VALUE));
+    return runs;
+  }
+
+  /** Returns each ID whose end sequence is strictly between the bounds once, in log order. */
+  private List<IdRun> selectIdsBetween(List<IdRun> runs, long lowerSequence, long upperSequence) {
+    List<IdRun> sorted =
+        runs.stream()
+            .filter(run -> run.idCount() > 0)
+            .sorted(Comparator.comparingLong(run -> run.getEndSequence(0)))
+            .toList();
+    List<IdRun> selected = new ArrayList<>();
+    long lastSequence = lowerSequence;
+    for (IdRun run : sorted) {
       long minSequence = lastSequence;
-      runs.add(
-          run.selectIds(offset -> run.getEndSequence(offset) > minSequence, 0, stamp.logTimeMs()));
+      selected.add(
+          run.selectIds(
+              offset ->
+                  run.getEndSequence(offset) > minSequence
+                      && run.getEndSequence(offset) < upperSequence,
+              0,
+              stamp.logTimeMs()));
       lastSequence = Math.max(lastSequence, run.getEndSequence(run.idCount() - 1));
     }
-    return runs;
+    return selected;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     before the gap. Absent if there are none, and below feature level 4
  * @param intactStart present if those records are in the pending successor, on another log cluster,
  *     and then their start
+ * @param predecessors absent below feature level 4, where only those on other log clusters are read
  */
 public record Abandonment(
     SegmentId segment,
@@ -45,7 +47,16 @@ public record Abandonment(
     @Nullable List<SequenceRange> lostRanges,
     @Nullable List<String> readers,
     @Nullable Checkpoint intactEnd,
-    @Nullable Checkpoint intactStart) {
+    @Nullable Checkpoint intactStart,
+    @Nullable Predecessors predecessors) {
+  /**
+   * What is left of the ended segments.
+   *
+   * @param segments each in the state that the abandonment will give it
+   * @param retainedStart no record from here on is trimmed
+   */
+  public record Predecessors(List<Segment> segments, Position retainedStart) {}
+
   /** Creates the command for a segment of which no record is left. */
   public Abandonment(
       SegmentId segment,
@@ -64,6 +75,7 @@ public record Abandonment(
         lostRanges,
         readers,
         null,
+        null,
         null);
   }
 
@@ -73,13 +85,44 @@ public record Abandonment(
    */
   public CompletableFuture<ResumedSegment> replaceSegment(
       WriterContext context, PartitionState standbyState, List<IdRun> readRuns) {
-    return recoverIntactState(context, standbyState)
-        .thenComposeAsync(state -> resumeAfterGap(context, state, readRuns), context.loop());
+    return RouteUpdate.readRoute(context, segment.partition())
+        .thenApply(Versioned::value)
+        .thenComposeAsync(
+            route -> {
+              if (!route.currentSegment().id().equals(segment)) {
+                throw new ConflictException("segment " + segment + " has ended by now");
+              }
+              Predecessors surviving =
+                  Objects.requireNonNullElseGet(predecessors, () -> listPredecessors(route));
+              return new SurvivingIdScan(context, standbyState, surviving)
+                  .readRuns(route)
+                  .thenComposeAsync(
+                      loggedRuns ->
+                          recoverIntactState(context, route, standbyState)
+                              .thenComposeAsync(
+                                  state ->
+                                      resumeAfterGap(
+                                          context,
+                                          state,
+                                          Stream.concat(readRuns.stream(), loggedRuns.stream())
+                                              .toList()),
+                                  context.loop()),
+                      context.loop());
+            },
+            context.loop());
+  }
+
+  private static Predecessors listPredecessors(Route route) {
+    return new Predecessors(
+        markAbandoned(
+            route.segments().stream().filter(listed -> listed.end() != null).toList(),
+            route.currentSegment().logCluster()),
+        Checkpoint.START.position());
   }
 
   /** Completes with a state that has the IDs of all batches below {@code intactEnd}. */
   private CompletableFuture<PartitionState> recoverIntactState(
-      WriterContext context, PartitionState standbyState) {
+      WriterContext context, Route route, PartitionState standbyState) {
     if (intactEnd == null || standbyState.end().compareTo(intactEnd.position()) >= 0) {
       return CompletableFuture.completedFuture(standbyState);
     }
@@ -87,17 +130,10 @@ public record Abandonment(
     // Some of these records may be unconfirmed, so they count only if the abandonment succeeds.
     PartitionState state = new PartitionState(context.limits().deduplicationWindowMs());
     LogReplay replay = new LogReplay(context, state);
-    return RouteUpdate.readRoute(context, segment.partition())
-        .thenApply(Versioned::value)
-        .thenCompose(route -> {
-          if (!route.currentSegment().id().equals(segment)) {
-            throw new ConflictException("segment " + segment + " has ended by now");
-          }
-          Route readable = intactStart == null ? route : skipLostCluster(route);
-          return replay
-              .readLastRecord(readable.currentSegment(), end.offset())
-              .thenComposeAsync(last -> replay.recoverState(readable, end, last), context.loop());
-        })
+    Route readable = intactStart == null ? skipLostPredecessors(route) : skipLostCluster(route);
+    return replay
+        .readLastRecord(readable.currentSegment(), end.offset())
+        .thenComposeAsync(last -> replay.recoverState(readable, end, last), context.loop())
         .thenRunAsync(replay::applyRecoveredState, context.loop())
         .thenApply(_ -> state);
   }
@@ -130,15 +166,28 @@ public record Abandonment(
    * Returns a route on which a replay reads the pending successor, and nothing of the lost cluster.
    */
   private Route skipLostCluster(Route route) {
-    String lostCluster = route.currentSegment().logCluster();
     Route begun = beginPending(route);
-    return begun.withSegments(
-        begun.segments().stream()
-            .map(listed ->
-                listed.logCluster().equals(lostCluster)
-                    ? listed.withState(new SegmentState.Abandoned(requireNonNull(listed.end())))
-                    : listed)
-            .toList());
+    return begun.withSegments(markAbandoned(begun.segments(), route.currentSegment().logCluster()));
+  }
+
+  /** Returns a route on which a replay reads no segment that has lost records. */
+  private Route skipLostPredecessors(Route route) {
+    Route readable = route;
+    if (predecessors != null) {
+      for (Segment predecessor : predecessors.segments()) {
+        readable = readable.withSegment(predecessor);
+      }
+    }
+    return readable;
+  }
+
+  private static List<Segment> markAbandoned(List<Segment> segments, String lostCluster) {
+    return segments.stream()
+        .map(listed ->
+            listed.logCluster().equals(lostCluster)
+                ? listed.withState(new SegmentState.Abandoned(requireNonNull(listed.end())))
+                : listed)
+        .toList();
   }
 
   /** A lost marker may have let readers into a pending successor, so that gets a gap too. */

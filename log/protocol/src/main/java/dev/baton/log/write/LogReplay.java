@@ -181,12 +181,21 @@ final class LogReplay {
   }
 
   private void collectRuns(LogRecord record) {
+    runs.addAll(listRuns(record));
     if (record instanceof LogRecord.Stamped stamped) {
-      runs.add(stamped.collectBatchIds());
       environments.mergeEntries(stamped.environments());
     }
-    if (record instanceof LogRecord.Group group) {
-      runs.addAll(group.snapshotSlice());
+  }
+
+  /** Returns the IDs of the batches of {@code record}, and those of its snapshot slice. */
+  static List<IdRun> listRuns(LogRecord record) {
+    List<IdRun> recordRuns = new ArrayList<>();
+    if (record instanceof LogRecord.Stamped stamped) {
+      recordRuns.add(stamped.collectBatchIds());
     }
+    if (record instanceof LogRecord.Group group) {
+      recordRuns.addAll(group.snapshotSlice());
+    }
+    return recordRuns;
   }
 }

@@ -16,6 +16,7 @@ import dev.baton.controller.cluster.Messages;
 import dev.baton.controller.cluster.MetadataReads;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.controller.retention.OrphanCollector;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
@@ -33,6 +34,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.LogCluster;
+import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.Comparator;
@@ -130,12 +132,25 @@ public final class ClusterAbandonment {
                 .toList(),
             damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
     if (isLossAccepted) {
+      if (!damages.isEmpty() && !destinations.contains(name)) {
+        requireNoStartingServers(name);
+      }
       unreachable.requireUninvolved(damages);
       LOG.warn("Abandoning log cluster {}: {}", name, report);
       continuePartitions(name, damages, destinations, snapshot);
       releaseLostSegments(name, damages);
     }
     return report;
+  }
+
+  /** A broker that waits for its peers looks dead to Kafka's clients, whatever its disk holds. */
+  private void requireNoStartingServers(String name) {
+    List<String> startingNames = snapshots.get().listStartingServers(name);
+    if (!startingNames.isEmpty()) {
+      throw new ConflictException(
+          "nothing was abandoned, because these servers of log cluster \"%s\" are still starting and may have its records: %s; resolve what baton status reports for them, or stop them to give their disks up"
+              .formatted(name, String.join(", ", startingNames)));
+    }
   }
 
   /** The health is checked once, when the first call has failed for good. */
@@ -202,7 +217,11 @@ public final class ClusterAbandonment {
               + "\" on new disks");
     }
     awaitAll(stopped.stream().map(this::recordHandoff));
-    awaitAll(stopped.stream().map(damage -> sendCommand(damage, destinations, snapshot)));
+    Optional<Retention> retention =
+        Futures.awaitResult(metadata.readEntry(Tables.RETENTION, Tables.SINGLETON_KEY))
+            .map(Versioned::value);
+    awaitAll(
+        stopped.stream().map(damage -> sendCommand(damage, destinations, snapshot, retention)));
     new CopyBarrier(metadata, rpc, features, COPY_TIMEOUT_MS).awaitCopies(damages, snapshot);
     List<ConsumerProgress> consumers =
         Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS));
@@ -294,7 +313,10 @@ public final class ClusterAbandonment {
   }
 
   private CompletableFuture<Integer> sendCommand(
-      PartitionDamage damage, List<String> destinations, ClusterSnapshot snapshot) {
+      PartitionDamage damage,
+      List<String> destinations,
+      ClusterSnapshot snapshot,
+      Optional<Retention> retention) {
     LossReport.PartitionLoss loss = damage.describeLostEnd();
     IntactPrefix intact = damage.intact();
     String destination =
@@ -320,7 +342,15 @@ public final class ClusterAbandonment {
             hasExactIds ? damage.listUnreplicatedRanges() : null,
             hasExactIds ? readers : null,
             intact == null ? null : intact.end(),
-            intact == null ? null : intact.successorStart()),
+            intact == null ? null : intact.successorStart(),
+            features.isEnabled(Feature.PARTIAL_ABANDONMENT)
+                ? new Abandonment.Predecessors(
+                    damage.listPredecessors(),
+                    retention
+                        .map(stored -> stored.startOf(loss.partition()))
+                        .orElse(Checkpoint.START)
+                        .position())
+                : null),
         COMMAND_TIMEOUT_MS);
   }
 

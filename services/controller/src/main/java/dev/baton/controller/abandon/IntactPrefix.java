@@ -11,7 +11,6 @@ import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,7 @@ record IntactPrefix(@Nullable Checkpoint successorStart, Checkpoint end) {
     if (pending != null && !pending.logCluster().equals(segment.logCluster())) {
       return findInSuccessor(probe, pending);
     }
-    // The successor replays the batch IDs, which may take earlier segments.
-    if (!hasQuorum || !damage.lostIds().equals(Set.of(segment.id())) || pending != null) {
+    if (!hasQuorum || pending != null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return probe

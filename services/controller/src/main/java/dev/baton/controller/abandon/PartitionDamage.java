@@ -184,6 +184,13 @@ record PartitionDamage(
             .toList());
   }
 
+  /** Returns the ended segments, with all that is left of the lost ones. */
+  List<Segment> listPredecessors() {
+    return abandonEndedSegments(route, Long.MIN_VALUE).segments().stream()
+        .filter(segment -> segment.end() != null)
+        .toList();
+  }
+
   private Segment abandonSegment(Segment segment, long committedSequence) {
     List<LostRange> lostRanges = losses.get(segment.id());
     boolean isOwnEnd = !isWriterLost() && segment.state() instanceof SegmentState.Evacuated;

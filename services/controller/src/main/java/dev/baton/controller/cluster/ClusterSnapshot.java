@@ -9,6 +9,7 @@ import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
+import dev.baton.node.NodeStatus;
 import dev.baton.node.PartitionStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,6 +106,15 @@ public record ClusterSnapshot(
   public boolean areRecordsThreatened(String logCluster) {
     return logClusterHealth.getOrDefault(logCluster, List.of()).stream()
         .anyMatch(HealthCheck::threatensRecords);
+  }
+
+  /** Returns the servers of {@code logCluster} that answer, but do not serve their disks yet. */
+  public List<String> listStartingServers(String logCluster) {
+    return nodes.values().stream()
+        .filter(node -> logCluster.equals(node.info().logCluster()))
+        .filter(node -> !node.isDown() && node.hasPhase(NodeStatus.Phase.STARTING))
+        .map(NodeObservation::name)
+        .toList();
   }
 
   /** Returns the number of partitions that {@code node} writes or has in any placement. */

@@ -1,6 +1,7 @@
 package dev.baton.controller.status;
 
 import dev.baton.controller.cluster.ClusterSnapshot;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
@@ -26,10 +27,15 @@ record OutageAdvisor(ClusterSnapshot snapshot, ToLongFunction<String> outageDura
 
   /** Returns nothing while the writers may still resolve the wait by themselves. */
   Optional<String> findRemedy(String logCluster) {
-    return outageDurationsMs.applyAsLong(logCluster) < RECOVERY_TIMEOUT_MS
-        ? Optional.empty()
-        : Optional.of(
-            "restore it; only if it cannot return, run baton log-cluster abandon " + logCluster);
+    if (outageDurationsMs.applyAsLong(logCluster) < RECOVERY_TIMEOUT_MS) {
+      return Optional.empty();
+    }
+    List<String> startingNames = snapshot.listStartingServers(logCluster);
+    return Optional.of(
+        startingNames.isEmpty()
+            ? "restore it; only if it cannot return, run baton log-cluster abandon " + logCluster
+            : "its records may be intact on %s, so resolve what these nodes report"
+                .formatted(String.join(" and ", startingNames)));
   }
 
   private boolean hasHealthyFallback() {

@@ -207,6 +207,35 @@ class AvoidableLossTest {
     assertThat(commands).hasSize(1);
   }
 
+  @Test
+  void refusesWhileALogServerWaitsForItsPeers() {
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+    cluster.addStartingServer("blue-1", "blue");
+
+    assertThatThrownBy(() -> abandonBlue(true)).hasMessageContaining("its records: blue-1;");
+    assertThat(commands).isEmpty();
+
+    cluster.setSilence("blue-1", 60_000);
+    abandonBlue(true);
+    assertThat(commands).hasSize(1);
+  }
+
+  @Test
+  void successorOfALostWriterLearnsWhichEarlierRecordsSurvive() {
+    cluster.movePartition(0, "blue");
+    isWriterLost = true;
+    loseRecords(80, offset -> offset >= 80);
+    cluster.getStore("blue").deleteSegment(new SegmentId(0, 2, 7)).join();
+
+    abandonBlue(true);
+
+    assertThat(commands.getFirst().predecessors().segments())
+        .singleElement()
+        .extracting(Segment::listLostRanges)
+        .isEqualTo(List.of(new LostRange(80, 80, FakeCluster.createCheckpoint(1, 100))));
+  }
+
   private void loseRecords(long firstOffset, LongPredicate isLost) {
     cluster.getStore("blue").setLostOffsets(Map.of(FIRST_ID, firstOffset));
     stampRecords("blue", isLost);

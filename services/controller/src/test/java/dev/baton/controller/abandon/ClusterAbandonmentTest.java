@@ -96,7 +96,10 @@ class ClusterAbandonmentTest {
                 "green",
                 2,
                 List.of(new SequenceRange(90, Long.MAX_VALUE)),
-                List.of("query-1", "query-2")));
+                List.of("query-1", "query-2"),
+                null,
+                null,
+                new Abandonment.Predecessors(List.of(), Checkpoint.START.position())));
   }
 
   @Test

@@ -158,6 +158,18 @@ class ClusterStatusTest {
   }
 
   @Test
+  void neverAdvisesAbandonWhileALogServerWaitsForItsPeers() {
+    cluster.failLogCluster("blue");
+    cluster.addStartingServer("blue-1", "blue");
+    cluster.setSilence("ingest-1", 5_000);
+    outageMs = 600_000;
+
+    assertThat(getStatus().problems())
+        .noneMatch(problem -> problem.contains("abandon"))
+        .anyMatch(problem -> problem.contains("may be intact on blue-1"));
+  }
+
+  @Test
   void advisesAFallbackBeforeAbandon() {
     cluster.failLogCluster("blue");
     cluster.failLogCluster("green");

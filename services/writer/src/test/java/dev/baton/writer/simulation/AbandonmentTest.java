@@ -14,14 +14,17 @@ import dev.baton.log.ReadResult;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.map.FencedLog;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.simulation.SimulatedLogCluster.Fault;
 import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.IdRemoval;
+import dev.baton.log.write.WriterLimits;
 import dev.baton.logclient.RemotePartitionedLog;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.SimulatedMetadata;
@@ -139,6 +142,7 @@ class AbandonmentTest {
                           null,
                           null,
                           intactEnd,
+                          null,
                           null),
                       5_000);
           simulation.advanceUntil(5_000, epoch::isDone);
@@ -202,7 +206,8 @@ class AbandonmentTest {
                   List.of(new SequenceRange(0, 1), new SequenceRange(2, Long.MAX_VALUE)),
                   null,
                   prefixes.getLast(),
-                  prefixes.getFirst()));
+                  prefixes.getFirst(),
+                  null));
           PartitionedLog restartedLog = cluster.getNode("client").log();
           List.of(1, 2, 3).forEach(number -> appendBatch(simulation, restartedLog, number));
 
@@ -254,7 +259,6 @@ class AbandonmentTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "logfix-3", message = "batches around the gap")
   void resendOfABatchInAnEarlierSegmentIsRecognizedAfterAllIngestNodesHaveRestarted() {
     Simulation simulation = new Simulation(1);
     SimulatedCluster cluster =
@@ -278,6 +282,84 @@ class AbandonmentTest {
         .map(logged -> logged.batch().id().low())
         .as("batches around the gap")
         .doesNotHaveDuplicates();
+  }
+
+  /** Batch 2 is lost in the middle of an ended segment, and batch 5 with the writer. */
+  @Test
+  void onlyLostBatchesOfTwoDamagedSegmentsAreStoredAgain() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(
+                  simulation,
+                  3,
+                  1,
+                  simulation.drawBoolean(0.5)
+                      ? SimulatedCluster.SMALL_LIMITS
+                      : WriterLimits.DEFAULT);
+          PartitionedLog log = cluster.startNode("client").log();
+          List<Checkpoint> ends = new ArrayList<>(List.of(Checkpoint.START));
+          for (int number = 1; number <= 5; number++) {
+            if (number == 4) {
+              cluster.startNode("ingest-0");
+              simulation.advanceTime(30_000);
+            }
+            appendBatch(simulation, log, number);
+            ends.add(readUntil(simulation, log, ends.getLast(), number).getLast().checkpoint());
+          }
+          List<Segment> predecessors =
+              new ArrayList<>(cluster.findRoute(0).orElseThrow().segments());
+          Segment current = predecessors.removeLast();
+          Segment first = predecessors.getFirst();
+          LostRange lost = new LostRange(ends.get(1).position().offset(), 1, ends.get(2));
+          predecessors.set(
+              0, first.withState(new SegmentState.Abandoned(first.end(), List.of(lost))));
+          boolean hasIntactPrefix = simulation.drawBoolean(0.5);
+          int survivingSequence = hasIntactPrefix ? 4 : 3;
+          cluster
+              .getLogCluster("blue")
+              .store()
+              .setReadFilter((id, records) -> {
+                boolean isLost =
+                    id.equals(current.id())
+                        ? !hasIntactPrefix
+                            || records.getLast().offset() >= ends.get(4).position().offset()
+                        : id.equals(first.id())
+                            && records.getLast().offset() >= lost.firstOffset()
+                            && records.getFirst().offset() < lost.end().position().offset();
+                return isLost
+                    ? CompletableFuture.failedFuture(new LostRecordsException("no server has it"))
+                    : CompletableFuture.completedFuture(records);
+              });
+          cluster.ingestNames().forEach(cluster::startNode);
+          simulation.advanceTime(10_000);
+
+          sendAbandonment(
+              cluster,
+              new Abandonment(
+                  current.id(),
+                  survivingSequence,
+                  RESUME_SEQUENCE,
+                  "green",
+                  null,
+                  List.of(
+                      new SequenceRange(1, 2),
+                      new SequenceRange(survivingSequence, Long.MAX_VALUE)),
+                  null,
+                  hasIntactPrefix ? ends.get(4) : null,
+                  null,
+                  new Abandonment.Predecessors(predecessors, Checkpoint.START.position())));
+          IntStream.rangeClosed(1, 6).forEach(number -> appendBatch(simulation, log, number));
+
+          List<Long> expected = hasIntactPrefix ? List.of(2L, 5L, 6L) : List.of(2L, 4L, 5L, 6L);
+          Checkpoint gapEnd =
+              cluster.findRoute(0).orElseThrow().findStartAfter(Segment::isAbandoned).orElseThrow();
+          assertThat(readUntil(simulation, log, gapEnd, RESUME_SEQUENCE + expected.size()))
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .isEqualTo(expected);
+        });
   }
 
   private static void assertResendIsNotRead(long survivingSequence, boolean restartsStandbys) {
