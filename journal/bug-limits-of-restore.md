@@ -14,5 +14,19 @@ Models listed these from the manual and the journal. Each was checked against th
 A complete fix of K10's second case is a synchronous copy: a route takes effect only once a query node has synced it. That was not attempted. Every takeover would then need a
 query node, and ingest must continue without any.
 
-The same delay leaves one silent case. If all nodes crash within about 150 ms of a change of a route, and all controllers that had it lose their disks, no node has stored the
-change. The restore then omits the events that were acked since. Only a search of the log servers for unlisted segments would find them.
+## K10's silent case, fixed
+
+If all nodes crashed within about 150 ms of a change of a route, and the controllers lost their disks, no node had stored the change. The restore then omitted the events acked since.
+A model showed it on real processes by putting back the nodes' earlier `metadata-seen` files: `COUNT` was 100 of 200, without an error.
+
+The confirmation now asks the log. A writer appends a batch only to a listed segment, so a batch in a segment whose epoch is not below the restored route's next epoch proves the
+route outdated. A segment without a batch proves nothing, because a failed takeover leaves one. The earlier guess that a bookie cannot tell epochs was wrong: entry 0 has the
+segment's ID. Bookies list their ledgers through a reserved ledger, which an earlier release answers as absent, so no feature level is needed. On Kafka the search reads from the
+last recorded offset to a claim that it appends, because a restarted leader may report an old end.
+
+Syncing `metadata-seen` before each first ack was rejected: it puts the writer's disk into every takeover, and that one disk may be lost too.
+
+The restore now needs each log cluster that is not retired to answer, or `--lost log-cluster:NAME`, and reads about 10 s of each Kafka partition. The same case is now refused on both
+engines, and its control restores 200 of 200. The remedy is still `--discard-log`; rebuilding the routes from the segments was not tried.
+
+Tests: `RouteConfirmationTest`, and `SegmentStoreContract.searchFindsALaterSegmentOnceItHasABatch` on both engines.

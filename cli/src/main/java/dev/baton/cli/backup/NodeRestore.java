@@ -10,6 +10,7 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.InvalidInputException;
 import dev.baton.controller.restore.RestoreRequest;
 import dev.baton.controller.restore.RestoreTarget;
+import dev.baton.controller.restore.RouteConfirmation;
 import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -106,7 +107,8 @@ public final class NodeRestore {
               .formatted(partitionCount, topology.partitions()));
     }
     for (String name : request.lostNodes()) {
-      if (topology.nodes().stream().noneMatch(node -> node.name().equals(name))) {
+      if (!name.startsWith(RouteConfirmation.LOG_CLUSTER_PREFIX)
+          && topology.nodes().stream().noneMatch(node -> node.name().equals(name))) {
         throw new InvalidInputException("--lost " + name + " is not a node of the topology");
       }
     }

@@ -71,7 +71,8 @@ final class RestoreCommand implements Callable<Integer> {
       names = "--lost",
       split = ",",
       paramLabel = "NODE",
-      description = "Do not wait for these nodes, although they may know of newer metadata.")
+      description =
+          "Do not wait for these nodes, or for log-cluster:NAME, although they may know of newer metadata.")
   private List<String> lostNodes = new ArrayList<>();
 
   @Option(

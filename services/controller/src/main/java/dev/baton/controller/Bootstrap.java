@@ -37,6 +37,9 @@ public final class Bootstrap {
   /** Each failed attempt may leave an orphan segment. */
   private static final long SEGMENT_RETRY_INTERVAL_MS = 2_000;
 
+  /** Each attempt may append to every Kafka partition. */
+  private static final long SEARCH_RETRY_INTERVAL_MS = 1_000;
+
   /** Enough for the running nodes of an existing cluster to reach a new quorum. */
   private static final long CREATION_DELAY_MS = 700;
 
@@ -106,8 +109,9 @@ public final class Bootstrap {
 
   private void confirmRoutes() {
     try {
-      RouteConfirmation.confirmRoutes(metadata);
+      RouteConfirmation.confirmRoutes(metadata, stores);
     } catch (UnavailableException e) {
+      retryIntervalMs = SEARCH_RETRY_INTERVAL_MS;
       // An awaited node that runs is refused, and starting it would be the wrong advice.
       throw server.findProofOfLoss().map(UnavailableException::new).orElse(e);
     }

@@ -3,6 +3,7 @@ package dev.baton.bookkeeper.client;
 import dev.baton.bookkeeper.metadata.BookieList;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.metadata.StoredLedgers;
 import dev.baton.bookkeeper.security.PeerSecurity;
 import dev.baton.common.CorruptDataException;
 import dev.baton.common.EventLoop;
@@ -155,6 +156,16 @@ public final class BookieConnections implements Service {
                 .orElseThrow(() ->
                     new UnavailableException(
                         "another server answers at the address of " + bookie)));
+  }
+
+  CompletableFuture<StoredLedgers> readStoredLedgers(String bookie) {
+    return readEntry(
+            bookie,
+            StoredLedgers.LEDGER_ID,
+            0,
+            false,
+            buffer -> Json.parse(ByteBufUtil.getBytes(buffer), StoredLedgers.class))
+        .thenApply(reply -> reply.orElse(new StoredLedgers(false, Map.of())));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.log.LogMismatchException;
 import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.LaterSegments;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
@@ -137,6 +138,14 @@ public final class LedgerStore implements SegmentStore {
                         BookieStatus.LostEntry::segment,
                         BookieStatus.LostEntry::offset,
                         Math::min)));
+  }
+
+  @Override
+  public CompletableFuture<LaterSegments.Result> searchSegments(LaterSegments later) {
+    return ledgers
+        .listLedgers()
+        .thenApplyAsync(
+            new LedgerSearch(connections, later)::searchLedgers, Thread::startVirtualThread);
   }
 
   @Override

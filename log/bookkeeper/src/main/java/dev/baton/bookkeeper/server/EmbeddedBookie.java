@@ -102,7 +102,7 @@ final class EmbeddedBookie implements Service {
     try {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
       peers = new BookieConnections(settings.logCluster(), cluster);
-      bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus);
+      bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus, disk.isStale());
       repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, disk, peers);
       server =
           new BookieServer(

@@ -1,7 +1,9 @@
 package dev.baton.bookkeeper.server;
 
+import com.google.common.collect.Maps;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.BookieStatus;
+import dev.baton.bookkeeper.metadata.StoredLedgers;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
@@ -59,6 +61,7 @@ final class GuardedBookie extends AbstractBookie {
   private final LedgerGuard guard;
   private final DiskSpace diskSpace;
   private final Supplier<BookieStatus> status;
+  private final boolean startedStale;
   private final Semaphore deferredBytes = new Semaphore(MAX_DEFERRED_BYTES);
   private final ExecutorService deferredAdds =
       Executors.newSingleThreadExecutor(
@@ -66,7 +69,12 @@ final class GuardedBookie extends AbstractBookie {
   private volatile boolean isStopping;
 
   GuardedBookie(
-      EntryStore store, LedgerGuard guard, DiskSpace diskSpace, Supplier<BookieStatus> status) {
+      EntryStore store,
+      LedgerGuard guard,
+      DiskSpace diskSpace,
+      Supplier<BookieStatus> status,
+      boolean startedStale) {
+    this.startedStale = startedStale;
     this.store = store;
     this.guard = guard;
     this.diskSpace = diskSpace;
@@ -117,6 +125,12 @@ final class GuardedBookie extends AbstractBookie {
   public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
     if (ledgerId == BookieStatus.LEDGER_ID) {
       return Unpooled.wrappedBuffer(Json.toBytes(status.get()));
+    }
+    if (ledgerId == StoredLedgers.LEDGER_ID) {
+      return Unpooled.wrappedBuffer(
+          Json.toBytes(
+              new StoredLedgers(
+                  startedStale, Maps.toMap(store.listLedgerIds(), store::getLastOffset))));
     }
     boolean isLastEntry = entryId == BookieProtocol.LAST_ADD_CONFIRMED;
     // A last entry that is too low is harmless: recovery only starts to read earlier.

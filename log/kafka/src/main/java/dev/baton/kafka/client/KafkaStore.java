@@ -9,6 +9,7 @@ import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.log.segment.Availability;
 import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.LaterSegments;
 import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentReader;
@@ -124,6 +125,14 @@ public final class KafkaStore implements SegmentStore {
                         && (extent.end() == null || extent.lostOffset() < extent.end()))
                 .collect(
                     Collectors.toMap(Extent::id, extent -> extent.limitOffset(Long.MAX_VALUE))));
+  }
+
+  @Override
+  public CompletableFuture<LaterSegments.Result> searchSegments(LaterSegments later) {
+    return table
+        .readPartitions()
+        .thenApplyAsync(
+            new TopicSearch(clients, topic, guard, later)::searchTopic, Thread::startVirtualThread);
   }
 
   @Override

@@ -59,6 +59,15 @@ public record PartitionSegments(long logStart, List<Extent> extents) {
     return extents.stream().filter(extent -> extent.id().equals(id)).findFirst();
   }
 
+  /** Returns an offset that the log had reached when this was stored. */
+  public long findRecordedEnd() {
+    // An ended extent proves nothing: after an accepted loss, the log uses its offsets again.
+    return extents.stream()
+        .filter(extent -> extent.end() == null && !extent.hasUnknownEnd())
+        .mapToLong(extent -> Objects.requireNonNullElse(extent.confirmedEnd(), extent.openOffset()))
+        .reduce(logStart, Math::max);
+  }
+
   public PartitionSegments withSegment(SegmentId id, long openOffset) {
     if (openOffset < logStart) {
       throw new UnavailableException(

@@ -6,6 +6,7 @@ import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Conditions;
 import dev.baton.common.UnavailableException;
 import dev.baton.kafka.client.KafkaStore;
+import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.segment.FsyncAssertions;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
@@ -53,6 +54,14 @@ class KafkaContractTest extends SegmentStoreContract {
   @AfterAll
   static void stopBrokers() {
     brokers.close();
+  }
+
+  @Override
+  protected void removeFromMetadata(SegmentId segment) {
+    new SegmentTable(brokers.access.metadata(), "blue")
+        .updatePartition(
+            segment.partition(), segments -> segments.withoutSegment(segment, segments.logStart()))
+        .join();
   }
 
   @Test

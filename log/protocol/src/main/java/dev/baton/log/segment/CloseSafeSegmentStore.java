@@ -51,6 +51,11 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<LaterSegments.Result> searchSegments(LaterSegments later) {
+    return guardCall(() -> store.searchSegments(later));
+  }
+
+  @Override
   public SegmentReader openReader(SegmentId id) {
     return new Reader(store.openReader(id));
   }

@@ -48,6 +48,15 @@ public interface SegmentStore extends Service {
     return CompletableFuture.completedFuture(Map.of());
   }
 
+  /**
+   * Searches the servers, not the metadata, for one of {@code later} that has a batch. Unlike the
+   * other methods, it may read seconds of each partition's records, and so take minutes.
+   */
+  default CompletableFuture<LaterSegments.Result> searchSegments(LaterSegments later) {
+    return CompletableFuture.completedFuture(
+        new LaterSegments.Result(null, "this log engine cannot search its servers"));
+  }
+
   /** Returns a reader at once, and connects it in the background. */
   SegmentReader openReader(SegmentId id);
 

@@ -84,6 +84,21 @@ public final class InMemorySegmentStore implements SegmentStore {
   }
 
   @Override
+  public CompletableFuture<LaterSegments.Result> searchSegments(LaterSegments later) {
+    return runLocked(() ->
+        new LaterSegments.Result(
+            segments.keySet().stream()
+                .filter(id ->
+                    getSegment(id).records.entrySet().stream()
+                        .anyMatch(record ->
+                            later.isLaterBatch(
+                                id, new SegmentRecord(record.getKey(), record.getValue()))))
+                .findFirst()
+                .orElse(null),
+            null));
+  }
+
+  @Override
   public SegmentReader openReader(SegmentId id) {
     return new Reader(id);
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -75,6 +77,26 @@ public abstract class SegmentStoreContract {
     assertThat(appended.getFirst().offset()).isNotNegative();
     TestSegments.assertReadable(otherStore, id, appended);
   }
+
+  @Test
+  final void searchFindsALaterSegmentOnceItHasABatch() {
+    SegmentId laterId = new SegmentId(id.partition(), 1_000, id.nonce());
+    LaterSegments later =
+        new LaterSegments(
+            IntStream.range(0, TestSegments.PARTITION_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(partition -> partition, _ -> laterId.epoch())));
+    SegmentAppender appender = TestSegments.createWithHeader(writerStore, laterId);
+    assertThat(awaitResult(otherStore.searchSegments(later)).segment()).isNull();
+
+    TestSegments.appendBatch(appender);
+    removeFromMetadata(laterId);
+
+    assertThat(awaitResult(otherStore.searchSegments(later)).segment()).isEqualTo(laterId);
+  }
+
+  /** Removes the engine's record of {@code segment}, as a restore of older metadata does. */
+  protected void removeFromMetadata(SegmentId segment) {}
 
   @Test
   final void storesEmptyAndLargestRecords() {

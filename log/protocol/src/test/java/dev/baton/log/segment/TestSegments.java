@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.format.LogRecord;
+import dev.baton.log.format.RecordCodec;
+import dev.baton.log.format.RecordState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +46,26 @@ public final class TestSegments {
           appender.appendRecord(bytes).thenApply(offset -> new SegmentRecord(offset, bytes)));
     }
     return awaitResult(Futures.collectAll(appends));
+  }
+
+  /** Creates a segment with the records that a writer appends before a route lists it. */
+  public static SegmentAppender createWithHeader(SegmentStore store, SegmentId id) {
+    SegmentAppender appender = awaitResult(store.createSegment(id));
+    for (LogRecord record :
+        List.of(
+            new LogRecord.Header(id),
+            new LogRecord.Group(RecordState.INITIAL, List.of(), List.of()))) {
+      awaitResult(appender.appendRecord(RecordCodec.encodeRecord(record)));
+    }
+    return appender;
+  }
+
+  public static void appendBatch(SegmentAppender appender) {
+    Batch batch = new Batch(new BatchId(1, 1), 1, 1, new byte[10]);
+    RecordState state = new RecordState(1, 0, 1, 0, 0, Checkpoint.START.position());
+    awaitResult(
+        appender.appendRecord(
+            RecordCodec.encodeRecord(new LogRecord.Group(state, List.of(batch), List.of()))));
   }
 
   public static List<SegmentRecord> readRecords(

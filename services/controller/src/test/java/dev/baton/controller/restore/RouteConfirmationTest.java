@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.UnavailableException;
+import dev.baton.log.route.Route;
+import dev.baton.log.segment.InMemorySegmentStore;
+import dev.baton.log.segment.SegmentAppender;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.SegmentStores;
+import dev.baton.log.segment.TestSegments;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.LogCluster;
@@ -12,6 +20,7 @@ import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +32,37 @@ class RouteConfirmationTest {
           .toList();
 
   private final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
+  private final SegmentStore store = new InMemorySegmentStore();
+  private SegmentStores stores = _ -> CompletableFuture.completedFuture(store);
+
+  @Test
+  void refusesRoutesThatLackASegmentWithABatchAlthoughNoNodeHasSeenIt() {
+    metadata.updateEntry(Tables.ROUTES, "0", _ -> new Route(0, 2, List.of())).join();
+    TestSegments.appendBatch(TestSegments.createWithHeader(store, new SegmentId(0, 1, 7)));
+    SegmentAppender later = TestSegments.createWithHeader(store, new SegmentId(0, 2, 7));
+    restoreMetadata("external", List.of());
+    registerNode("ingest-a");
+    assertConfirms();
+
+    TestSegments.appendBatch(later);
+    restoreMetadata("external", List.of());
+    registerNode("ingest-a");
+
+    assertThatThrownBy(this::assertConfirms).hasMessageContaining("has batches in segment 0-2-");
+  }
+
+  @Test
+  void waitsForALogClusterThatCannotBeSearchedUnlessItIsLost() {
+    stores = _ -> CompletableFuture.failedFuture(new UnavailableException("no broker answers"));
+    restoreMetadata("external", List.of());
+    registerNode("ingest-a");
+    assertThatThrownBy(this::assertConfirms)
+        .hasMessageContainingAll("no broker answers", "--lost log-cluster:external");
+
+    restoreMetadata("external", List.of("log-cluster:external"));
+    registerNode("ingest-a");
+    assertConfirms();
+  }
 
   @Test
   void waitsForTheLogServersOfAllZonesButOne() {
@@ -55,12 +95,12 @@ class RouteConfirmationTest {
   }
 
   private void assertAwaits(String names) {
-    assertThatThrownBy(() -> RouteConfirmation.confirmRoutes(metadata))
+    assertThatThrownBy(() -> RouteConfirmation.confirmRoutes(metadata, stores))
         .hasMessageContaining("waits for " + names);
   }
 
   private void assertConfirms() {
-    RouteConfirmation.confirmRoutes(metadata);
+    RouteConfirmation.confirmRoutes(metadata, stores);
     assertThat(metadata.readTable(RouteConfirmation.TABLE).join()).isEmpty();
   }
 
@@ -78,6 +118,10 @@ class RouteConfirmationTest {
                     new LogCluster(logCluster, "kafka", "host:1", Map.of(), false),
                     "old",
                     new LogCluster("old", "kafka", "host:2", Map.of(), true)));
+    image
+        .readTable(Tables.LOG_CLUSTERS)
+        .forEach(
+            (name, value) -> metadata.updateEntry(Tables.LOG_CLUSTERS, name, _ -> value).join());
     List<RouteConfirmation.Witness> witnesses =
         RouteConfirmation.addTo(image, new RestoreTarget(NODES, List.of()), lostNodes)
             .readTable(RouteConfirmation.TABLE)
@@ -91,7 +135,9 @@ class RouteConfirmationTest {
             .toList();
     metadata
         .updateEntry(
-            RouteConfirmation.TABLE, Tables.SINGLETON_KEY, _ -> new RouteConfirmation(witnesses))
+            RouteConfirmation.TABLE,
+            Tables.SINGLETON_KEY,
+            _ -> new RouteConfirmation(witnesses, lostNodes))
         .join();
   }
 
