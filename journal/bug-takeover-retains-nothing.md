@@ -15,3 +15,8 @@ We did not load the records in the takeover's replay, as proposed: a minute of r
 **Cost.** Those reads, until the replicas commit. Nothing is loaded for a consumer over 100,000 events behind the replicas' commit. If the cluster fails before the load ends, that is [K28](bug-writer-lost-with-log-cluster.md).
 
 **Tests.** `RetainedCopyTest.successorServesAndCopiesTheRecordsOfAWriterThatIsGone` and `deposedWriterCopiesItsSegmentUpToTheFencedEnd`.
+
+## logfix-4
+
+A model testing this fix found that `RecordLoader` read only the originals of sealed segments. After an evacuation and a restart of the ingest nodes, the copy was therefore the only one, and its consumer waited when that cluster failed.
+It now loads from copies too. `RetainedCopyTest.copyIsReplacedAfterAllIngestNodesHaveRestarted` shows it.

@@ -10,6 +10,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentCopy;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,12 +141,15 @@ final class RecordLoader {
       boolean isStartKnown =
           epoch == start.position().epoch() || !segment.equals(route.segments().getFirst());
       if (isStartKnown && retained.findEndOffset(segment.id()).isEmpty()) {
-        retained.addSegment(
-            segment.id(),
+        Checkpoint first =
             epoch == start.position().epoch()
                 ? start
                 : new Checkpoint(
-                    new Position(epoch, 0), previousEnd.sequence(), previousEnd.checksum()));
+                    new Position(epoch, 0), previousEnd.sequence(), previousEnd.checksum());
+        SegmentCopy copy = segment.copy();
+        retained.addSegment(
+            segment.id(),
+            copy == null || isLoadable(segment, first.position().offset()) ? first : copy.start());
       }
       previousEnd = end;
     }
@@ -162,12 +167,18 @@ final class RecordLoader {
     long fromOffset = retained.findEndOffset(id).orElse(Long.MAX_VALUE);
     return host.findCachedRoute(id.partition())
         .flatMap(route -> route.findSegment(id))
-        .filter(segment -> segment.state() instanceof SegmentState.Sealed)
+        .filter(segment -> isLoadable(segment, fromOffset))
         .map(Segment::end)
         .filter(end -> fromOffset < end.position().offset())
         .map(end ->
             new RetainedRead(
                 id, fromOffset, end.position().offset(), host.writers().limits().maxGroupBytes()));
+  }
+
+  /** The original of an evacuated or abandoned segment is on a log cluster that has failed. */
+  private static boolean isLoadable(Segment segment, long offset) {
+    return segment.state() instanceof SegmentState.Sealed
+        || (segment.copy() != null && segment.copy().containsOffset(offset));
   }
 
   private void startNextRead() {
@@ -203,25 +214,34 @@ final class RecordLoader {
     startNextRead();
   }
 
-  /** Reads from the log cluster, or else from the memory of the partition's other writers. */
+  /** Reads the copy or the original, or else from the memory of the partition's other writers. */
   private CompletableFuture<List<SegmentRecord>> readRecords(RetainedRead read) {
     Route route = host.findCachedRoute(read.segment().partition()).orElseThrow();
     Segment segment = route.findSegment(read.segment()).orElse(null);
     if (segment == null) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return host.writers()
-        .useReader(
-            segment,
-            reader -> reader.readRecords(read.fromOffset(), read.endOffset(), read.maxBytes()))
-        .exceptionallyComposeAsync(
-            _ ->
-                Futures.selectFirstSuccess(
-                    route.listWritersFrom(segment).stream()
-                        .map(writer ->
-                            host.transport()
-                                .callNode(writer, WriterMethods.READ, read, READ_TIMEOUT_MS))
-                        .toList()),
-            host.loop());
+    Supplier<CompletableFuture<List<SegmentRecord>>> readOriginal =
+        () ->
+            host.writers()
+                .useReader(
+                    segment,
+                    reader ->
+                        reader.readRecords(read.fromOffset(), read.endOffset(), read.maxBytes()));
+    SegmentCopy copy = segment.copy();
+    CompletableFuture<List<SegmentRecord>> stored =
+        copy != null && copy.containsOffset(read.fromOffset())
+            ? copy.readRecords(host.writers().stores(), read.fromOffset())
+                .exceptionallyCompose(_ -> readOriginal.get())
+            : readOriginal.get();
+    return stored.exceptionallyComposeAsync(
+        _ ->
+            Futures.selectFirstSuccess(
+                route.listWritersFrom(segment).stream()
+                    .map(writer ->
+                        host.transport()
+                            .callNode(writer, WriterMethods.READ, read, READ_TIMEOUT_MS))
+                    .toList()),
+        host.loop());
   }
 }

@@ -54,6 +54,25 @@ class RetainedCopyTest {
     });
   }
 
+  @Test
+  void copyIsReplacedAfterAllIngestNodesHaveRestarted() {
+    Scenario.runScript(scenario -> {
+      appendUncommittedBatches(scenario);
+      scenario.setFault("blue", Fault.DEAD);
+      scenario.waitUntil(() -> getFirstSegment(scenario).isStoredOn("green"));
+      eraseFirstSegment(scenario);
+      scenario.setFault("blue", Fault.NONE);
+      scenario.simulation.advanceTime(5_000);
+      scenario.cluster.ingestNames().forEach(scenario.workload::restartNode);
+      scenario.simulation.advanceTime(20_000);
+
+      scenario.setFault("green", Fault.DEAD);
+      scenario.waitUntilOn("blue");
+
+      restartOnceCopiedTo(scenario, "blue");
+    });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void gracefulStopWaitsForTheCopy(boolean isEvacuatedFirst) {
