@@ -12,10 +12,7 @@ Query nodes already keep the IDs that they have read in memory. A backup and a g
 A node offers an ID only if its own files hold that batch. Taking the IDs straight from the backup would have been shorter, but with a damaged file the writer would then have
 dropped the resend of a lost batch.
 
-## What remains
-
-A batch that only a killed query node's files have is still stored twice, and so is one that the nodes read before their last start. That needs the IDs in the data files
-and through their merges, which was not built.
+A killed query node saved nothing, until [each flush stored its IDs](bug-batch-ids-end-with-process.md).
 
 ## Cost
 
@@ -23,4 +20,4 @@ About 17 bytes for each batch of the last 15 minutes, in the backup and at each 
 
 ## Tests
 
-`DisasterRecoveryIT` resends a batch of its backup. `BatchIdFilesTest` covers the filter, and shows the remaining case as an expected failure.
+`DisasterRecoveryIT` resends a batch of its backup. `BatchIdFilesTest` covers the filter and the killed node.

@@ -63,13 +63,20 @@ public record BatchIdFiles(Path directory) {
                       RecentBatchIds ids = new RecentBatchIds();
                       ids.addRuns(ofRestore(dataDirectory).readRuns(request.partition()));
                       ids.addRuns(ofLastStop(dataDirectory).readRuns(request.partition()));
-                      ids.retainRanges(
-                          ReplicaBackup.findManifest(dataDirectory, request.partition())
-                              .map(manifest -> manifest.findStoredSequences().ranges())
-                              .orElse(List.of()));
-                      return ids.streamRuns(request.fromSequence()).limit(1).toList();
+                      new FlushedBatchIds(dataDirectory).streamFiles(request).forEach(ids::addRuns);
+                      return selectStoredIds(dataDirectory, ids, request);
                     },
                     Thread::startVirtualThread));
+  }
+
+  /** Returns the first of {@code ids} for {@code request} whose events the replica's files hold. */
+  static List<IdRun> selectStoredIds(
+      Path dataDirectory, RecentBatchIds ids, AbandonMethods.IdRequest request) {
+    ids.retainRanges(
+        ReplicaBackup.findManifest(dataDirectory, request.partition())
+            .map(manifest -> manifest.findStoredSequences().ranges())
+            .orElse(List.of()));
+    return ids.streamRuns(request.fromSequence()).limit(1).toList();
   }
 
   /**
@@ -83,7 +90,14 @@ public record BatchIdFiles(Path directory) {
   }
 
   List<IdRun> readRuns(int partition) {
-    Path file = directory.resolve(Integer.toString(partition));
+    return readFile(directory.resolve(Integer.toString(partition)));
+  }
+
+  static void writeFile(Path file, List<IdRun> runs) throws IOException {
+    Files.write(file, FORMAT.wrapPayload(CODEC.encoder().apply(runs)));
+  }
+
+  static List<IdRun> readFile(Path file) {
     try {
       return CODEC.decoder().apply(FORMAT.unwrapPayload(Files.readAllBytes(file), file.toString()));
     } catch (NoSuchFileException _) {
@@ -97,9 +111,7 @@ public record BatchIdFiles(Path directory) {
   void writeRuns(int partition, List<IdRun> runs) {
     try {
       if (!runs.isEmpty()) {
-        Files.write(
-            Files.createDirectories(directory).resolve(Integer.toString(partition)),
-            FORMAT.wrapPayload(CODEC.encoder().apply(runs)));
+        writeFile(Files.createDirectories(directory).resolve(Integer.toString(partition)), runs);
       }
     } catch (IOException e) {
       LOG.warn(

@@ -3,6 +3,7 @@ package dev.baton.cli.process;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.cli.backup.BatchIdFiles;
+import dev.baton.cli.backup.FlushedBatchIds;
 import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.Topology;
@@ -256,7 +257,7 @@ final class Roles {
         new ReplicaSettings(
             TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());
     LogClient log = openLog();
-    log.serveBatchIds(node.rpc());
+    log.serveBatchIds(node.rpc(), new FlushedBatchIds(node.dataDirectory()));
     // Services stop in reverse order, so this follows the replicas' last flush.
     trackService(() -> BatchIdFiles.saveOwnIds(node, node.cluster().awaitSettings()));
     Map<String, String> zones =

@@ -2,7 +2,6 @@ package dev.baton.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.controller.restore.RecentBatchIds;
@@ -42,11 +41,22 @@ class BatchIdFilesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "operator-8", message = "the IDs of the flushed batches")
   void killedNodeServesTheIdsOfItsFlushedBatches(@TempDir Path directory) throws IOException {
     assertThat(fetchEndSequences(directory, false))
         .as("the IDs of the flushed batches")
-        .isNotEmpty();
+        .isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
+  }
+
+  @Test
+  void flushedIdsExpireByTheReadingTimeOfAllProcesses(@TempDir Path directory) {
+    for (long sequence = 1; sequence <= 4; sequence++) {
+      IdRun run = new IdRun(0, 0, new long[2], new long[] {sequence});
+      new FlushedBatchIds(directory).saveRuns(0, List.of(run), 6 * 60_000).join();
+    }
+
+    assertThat(new FlushedBatchIds(directory).streamFiles(new AbandonMethods.IdRequest(0, 0)))
+        .map(runs -> runs.getFirst().getEndSequence(0))
+        .containsExactly(2L, 3L, 4L);
   }
 
   /**
@@ -70,6 +80,8 @@ class BatchIdFilesTest {
                       request.fromSequence() == 0 ? List.of(run) : List.of()));
       if (stopsGracefully) {
         BatchIdFiles.saveOwnIds(node, new ClusterSettings("test", 1, 1, "blue"));
+      } else {
+        new FlushedBatchIds(node.dataDirectory()).saveRuns(0, List.of(run), 0).join();
       }
       FileInfo file = new FileInfo(1, 100, 0, new FileInfo.Content(10, 40_000, 0, 1));
       PartitionProgress progress =

@@ -111,6 +111,7 @@ public final class ExactlyOnceConsumer {
       try {
         return Optional.of(
             read.result().batches().stream()
+                .filter(logged -> !logged.isDuplicate())
                 .map(logged ->
                     new EventBatch(
                         names.resolveName(logged.batch().environmentId()),

@@ -41,9 +41,12 @@ public final class LogClient implements PartitionedLog, Service {
     return log.appendBatch(partition, batch, timeoutMs);
   }
 
-  /** Lets ingest nodes ask for the batch IDs that the replica view has read. */
-  public void serveBatchIds(RpcRouter router) {
-    log.serveBatchIds(router);
+  /**
+   * Lets ingest nodes ask for the batch IDs that the replica view has read or saved in {@code
+   * store}.
+   */
+  public void serveBatchIds(RpcRouter router, BatchIdStore store) {
+    log.serveBatchIds(router, store);
   }
 
   /** Returns this log for replicas, whose reads let the writers evict records from memory. */

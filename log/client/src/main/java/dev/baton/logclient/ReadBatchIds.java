@@ -16,11 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The IDs of the batches that this process's replicas have read within a deduplication window. If a
- * writer is lost with its log cluster, they complete the window of its standby. Not thread-safe.
+ * The IDs of the batches that this process has read within a deduplication window. If a writer is
+ * lost with its log cluster, they identify resends. Not thread-safe.
  */
 final class ReadBatchIds {
-  private static final int MAX_REPLY_ID_COUNT = 65_536;
+
   private static final long WINDOW_MS = WriterLimits.DEFAULT.deduplicationWindowMs();
 
   /** As in log time, an outage does not use up the window. */
@@ -66,14 +66,18 @@ final class ReadBatchIds {
     }
   }
 
-  List<IdRun> copyRuns(AbandonMethods.IdRequest request) {
+  long getElapsedMs(int partition) {
+    return Objects.requireNonNullElseGet(partitions.get(partition), Partition::new).elapsedMs;
+  }
+
+  List<IdRun> copyRuns(AbandonMethods.IdRequest request, int maxCopiedCount) {
     BatchIdList ids =
         Objects.requireNonNullElseGet(partitions.get(request.partition()), Partition::new).ids;
     long index = ids.endIndex();
     while (index > ids.firstIndex() && ids.getEndSequence(index - 1) > request.fromSequence()) {
       index--;
     }
-    return ids.copyRuns(index, MAX_REPLY_ID_COUNT, true);
+    return ids.copyRuns(index, maxCopiedCount, true);
   }
 
   /** Takes from a partition that has not been read for a window, or else from the largest. */

@@ -8,12 +8,14 @@ import dev.baton.common.MemoryPool;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
+import dev.baton.log.format.IdRun;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.logclient.protocol.BatchedPoll;
 import dev.baton.logclient.protocol.ReadProgress;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
 import dev.baton.transport.rpc.RpcRouter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadReporter {
   private static final long INTERVAL_MS = 250;
+  private static final int MAX_REPLY_ID_COUNT = 65_536;
 
   private final EventLoop loop;
   private final FeatureGate features;
@@ -42,6 +45,7 @@ final class ReadReporter {
   private final Map<Integer, Position> outdatedFlushes = new ConcurrentHashMap<>();
 
   private final ReadBatchIds batchIds = new ReadBatchIds(MemoryPool.READ_BATCH_IDS.limitBytes());
+  private volatile @Nullable BatchIdStore store;
 
   ReadReporter(
       EventLoop loop, FeatureGate features, WriterTransport transport, WriterDirectory directory) {
@@ -69,15 +73,21 @@ final class ReadReporter {
 
       @Override
       public CompletableFuture<ReadResult> readNext() {
-        CompletableFuture<ReadResult> read = cursor.readNext();
-        loop.onCompletion(
-            read,
-            result -> {
-              recordRead(partition, result);
-              recordFlush(partition, flushedPosition);
-            },
-            _ -> {});
-        return read;
+        // The task is queued before the caller can ask to save the IDs of this result.
+        return cursor
+            .readNext()
+            .thenApply(result -> {
+              loop.execute(() -> {
+                recordRead(partition, result);
+                recordFlush(partition, flushedPosition);
+              });
+              return result;
+            });
+      }
+
+      @Override
+      public CompletableFuture<Void> saveBatchIds(long fromSequence) {
+        return saveRuns(new AbandonMethods.IdRequest(partition, fromSequence));
       }
 
       @Override
@@ -100,10 +110,39 @@ final class ReadReporter {
   }
 
   /** Thread-safe. */
-  void serveBatchIds(RpcRouter router) {
+  void serveBatchIds(RpcRouter router, BatchIdStore newStore) {
+    store = newStore;
     router.addMethod(
         AbandonMethods.READ_IDS,
-        request -> CompletableFuture.supplyAsync(() -> batchIds.copyRuns(request), loop));
+        request ->
+            newStore
+                .readRuns(request)
+                .thenApplyAsync(
+                    saved ->
+                        selectEarlierRuns(batchIds.copyRuns(request, MAX_REPLY_ID_COUNT), saved),
+                    loop));
+  }
+
+  private static List<IdRun> selectEarlierRuns(List<IdRun> read, List<IdRun> saved) {
+    return read.isEmpty()
+            || (!saved.isEmpty()
+                && saved.getFirst().getEndSequence(0) < read.getFirst().getEndSequence(0))
+        ? saved
+        : read;
+  }
+
+  private CompletableFuture<Void> saveRuns(AbandonMethods.IdRequest request) {
+    BatchIdStore target = store;
+    return target == null
+        ? CompletableFuture.allOf()
+        : CompletableFuture.allOf()
+            .thenComposeAsync(
+                _ ->
+                    target.saveRuns(
+                        request.partition(),
+                        batchIds.copyRuns(request, Integer.MAX_VALUE),
+                        batchIds.getElapsedMs(request.partition())),
+                loop);
   }
 
   private void recordRead(int partition, ReadResult result) {

@@ -68,6 +68,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final Cancellable routeSubscription;
   private final ClientHealth clientHealth;
   private final ReadReporter readReporter;
+  private final DuplicateMarker duplicateMarker;
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
   private long heldBytes;
 
@@ -106,6 +107,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
                     .map(Route::currentSegment)
                     .ifPresent(directory::offerSegment)));
     this.readReporter = new ReadReporter(loop, features, transport, directory);
+    this.duplicateMarker = new DuplicateMarker(loop);
     this.clientHealth =
         new ClientHealth(loop, transport, cluster.metadata(), this::measureMedianWaitMs);
   }
@@ -158,17 +160,28 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
 
   @Override
   public PartitionCursor openCursor(int partition, Checkpoint from) {
-    boolean isSystemPartition =
-        settings
-            .getValue(Tables.SINGLETON_KEY)
-            .filter(cluster -> cluster.isSystemPartition(partition))
-            .isPresent();
-    return new PartitionReader(readerContext, partition, from, isSystemPartition);
+    return isSystemPartition(partition)
+        ? openReader(partition, from)
+        : duplicateMarker.wrapCursor(partition, openReader(partition, from));
   }
 
-  /** Lets ingest nodes ask for the batch IDs that the replica view has read. */
-  public void serveBatchIds(RpcRouter router) {
-    readReporter.serveBatchIds(router);
+  private PartitionCursor openReader(int partition, Checkpoint from) {
+    return new PartitionReader(readerContext, partition, from, isSystemPartition(partition));
+  }
+
+  private boolean isSystemPartition(int partition) {
+    return settings
+        .getValue(Tables.SINGLETON_KEY)
+        .filter(cluster -> cluster.isSystemPartition(partition))
+        .isPresent();
+  }
+
+  /**
+   * Lets ingest nodes ask for the batch IDs that the replica view has read or saved in {@code
+   * store}.
+   */
+  public void serveBatchIds(RpcRouter router, BatchIdStore store) {
+    readReporter.serveBatchIds(router, store);
   }
 
   /** Returns this log for replicas, whose reads let the writers evict records from memory. */
@@ -182,7 +195,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
 
       @Override
       public PartitionCursor openCursor(int partition, Checkpoint from) {
-        return readReporter.wrapCursor(partition, log.openCursor(partition, from));
+        return readReporter.wrapCursor(partition, log.openReader(partition, from));
       }
     };
   }

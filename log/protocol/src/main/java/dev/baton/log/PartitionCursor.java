@@ -21,6 +21,14 @@ public interface PartitionCursor extends Service {
    */
   default void setFlushedPosition(Position position) {}
 
+  /**
+   * Makes the IDs of the batches that were read from {@code fromSequence} on durable, as a replica
+   * must before it commits their events. Never fails.
+   */
+  default CompletableFuture<Void> saveBatchIds(long fromSequence) {
+    return CompletableFuture.allOf();
+  }
+
   /** Returns whether the writer needs the flushed position to advance, to free memory. */
   default boolean isFlushRequested() {
     return false;

@@ -132,6 +132,7 @@ public final class DeferredWorker {
       }
       DeferredRange range = ranges.peekFirst();
       if (range != null
+          && !logged.isDuplicate()
           && range.firstSequence() <= logged.firstSequence()
           && logged.batch().environmentId() == range.key().environmentId()) {
         accumulator.addBatch(logged, range.horizon().ruleSetVersion(), this::checkCancellation);

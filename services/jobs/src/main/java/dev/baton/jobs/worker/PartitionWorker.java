@@ -280,7 +280,9 @@ public final class PartitionWorker implements Service {
       if (startsRecord && counter.isFull()) {
         return batches.subList(0, index);
       }
-      counter.addBatch(batches.get(index), base.horizon().ruleSetVersion());
+      if (!batches.get(index).isDuplicate()) {
+        counter.addBatch(batches.get(index), base.horizon().ruleSetVersion());
+      }
     }
     return batches;
   }

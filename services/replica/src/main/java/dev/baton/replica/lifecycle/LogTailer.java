@@ -282,13 +282,14 @@ final class LogTailer {
                             merger,
                             context.clock().getArrivalTimeMs())));
     runningFlush =
-        writing.thenCompose(_ ->
-            DiskTask.submitTask(
-                context.runtime().diskExecutor(),
-                () ->
-                    new ShardWriter(files)
-                        .appendFiles(
-                            requireNonNull(written.get()), flushed.checkpoint(), boundaries)));
+        CompletableFuture.allOf(writing, cursor.saveBatchIds(committed.sequence()))
+            .thenCompose(_ ->
+                DiskTask.submitTask(
+                    context.runtime().diskExecutor(),
+                    () ->
+                        new ShardWriter(files)
+                            .appendFiles(
+                                requireNonNull(written.get()), flushed.checkpoint(), boundaries)));
     loop.onCompletion(writing, _ -> onWritten.run(), _ -> onWritten.run());
     loop.onCompletion(
         runningFlush, _ -> finishFlush(flushed, boundaries.size()), this::recordFlushFailure);

@@ -246,16 +246,56 @@ class AbandonmentTest {
 
   /** A replica has stored the batch, but every process that knew its ID has restarted. */
   @Test
-  @ExpectedFailure(bug = "K13", message = "batches after the gap")
   void resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted() {
-    assertResendIsNotRead(1, true);
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog log = cluster.startNode("client").log();
+    appendBatch(simulation, log, 1);
+    PartitionedLog replica = cluster.startReplicaNode("query-0").log().createReplicaView();
+    Checkpoint read = readUntil(simulation, replica, Checkpoint.START, 1).getLast().checkpoint();
+    try (PartitionCursor cursor = replica.openCursor(0, read)) {
+      simulation.advanceUntil(1_000, cursor.saveBatchIds(0)::isDone);
+    }
+    cluster.getLogCluster("blue").setFault(Fault.DEAD);
+    cluster.ingestNames().forEach(cluster::startNode);
+    cluster.startReplicaNode("query-0");
+    simulation.advanceTime(10_000);
+
+    sendAbandonment(
+        cluster,
+        new Abandonment(
+            cluster.getCurrentSegment(0).id(),
+            1,
+            RESUME_SEQUENCE,
+            "green",
+            2,
+            null,
+            List.of("query-0")));
+    List.of(1, 2).forEach(number -> appendBatch(simulation, log, number));
+
+    assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
+        .flatMap(ReadResult::batches)
+        .map(logged -> logged.batch().id().low())
+        .as("batches after the gap")
+        .containsExactly(2L);
   }
 
   /** The reader is no replica, so the resend is stored for the queries. */
   @Test
-  @ExpectedFailure(bug = "core-4", message = "batches after the gap")
   void consumerDoesNotGetTheResendOfALostBatchThatItHasRead() {
-    assertResendIsNotRead(0, false);
+    assertThat(readAfterResend(false, false)).containsExactly(2L);
+  }
+
+  @Test
+  void consumerThatRewindsBeforeALostBatchGetsItsResend() {
+    assertThat(readAfterResend(false, true)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-4", message = "batches after the gap")
+  void restartedConsumerDoesNotGetTheResendOfALostBatchThatItHasRead() {
+    assertThat(readAfterResend(true, false)).as("batches after the gap").containsExactly(2L);
   }
 
   @Test
@@ -362,7 +402,10 @@ class AbandonmentTest {
         });
   }
 
-  private static void assertResendIsNotRead(long survivingSequence, boolean restartsStandbys) {
+  /**
+   * Returns the numbers of the batches that a reader of the lost batch 1 processes after the gap.
+   */
+  private static List<Long> readAfterResend(boolean restartsReader, boolean rewindsReader) {
     Simulation simulation = new Simulation(1);
     SimulatedCluster cluster =
         new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
@@ -370,17 +413,19 @@ class AbandonmentTest {
     appendBatch(simulation, log, 1);
     Checkpoint read = readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
     cluster.getLogCluster("blue").setFault(Fault.DEAD);
-    (restartsStandbys ? cluster.ingestNames() : List.of("ingest-0")).forEach(cluster::startNode);
+    cluster.startNode("ingest-0");
     simulation.advanceTime(10_000);
-    abandonAbove(cluster, survivingSequence);
-
+    abandonAbove(cluster, 0);
     List.of(1, 2).forEach(number -> appendBatch(simulation, log, number));
 
-    assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
-        .flatMap(ReadResult::batches)
+    PartitionedLog reader = restartsReader ? cluster.startNode("client").log() : log;
+    return readUntil(
+            simulation, reader, rewindsReader ? Checkpoint.START : read, RESUME_SEQUENCE + 2)
+        .stream()
+        .flatMap(result -> result.batches().stream())
+        .filter(logged -> !logged.isDuplicate())
         .map(logged -> logged.batch().id().low())
-        .as("batches after the gap")
-        .containsExactly(2L);
+        .toList();
   }
 
   private static void abandonAbove(SimulatedCluster cluster, long survivingSequence) {

@@ -40,6 +40,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,6 +81,7 @@ public final class SimulatedCluster {
   private final UnaryOperator<String> zones;
   private final Map<String, SimulatedLogCluster> logClusters = new TreeMap<>();
   private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final Map<String, SimulatedBatchIdStore> batchIdStores = new HashMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
 
   /** Starts the nodes {@code ingest-0} and up. Partition p prefers node p, then the next two. */
@@ -300,7 +302,10 @@ public final class SimulatedCluster {
         name,
         new NodeInfo(name, Role.QUERY, zones.apply(name), toEndpoint(name), "", null));
     Node node = startNode(name);
-    node.log().serveBatchIds(rpc.createRouter(node.process()));
+    node.log()
+        .serveBatchIds(
+            rpc.createRouter(node.process()),
+            batchIdStores.computeIfAbsent(name, _ -> new SimulatedBatchIdStore()));
     return node;
   }
 

@@ -1,0 +1,12 @@
+# K13, operator-8: a replica kept a batch, but not its ID
+
+Fault runs showed K13, and a model testing the operator's tools found operator-8. If the log was lost and all nodes had restarted, the resend of a batch in a replica's files was stored again.
+
+**Cause.** Outside the log, the IDs were only in memory.
+
+**Fix.** Before a flush commits, `FlushedBatchIds` syncs its IDs to a file of their own. `abandon`, backups and restores get them with those in memory.
+Putting them in the data files would have carried them through every merge, although they expire in 16 minutes. A node serves an ID only if its manifest has the events, because a crash between the two writes would otherwise make the writer drop the resend of a lost batch.
+
+**Cost.** Two more fsyncs per flush, in parallel with its writing, and 17 bytes per batch for 16 minutes. A failed write is only logged. A replica that is copied from its peer does not get these files.
+
+**Tests.** `AbandonmentTest.resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted` and `BatchIdFilesTest`. Their expected failures had no replica that flushed, so both gained that step.

@@ -1,0 +1,15 @@
+# core-4: readers that were ahead of the replicas got a resend twice
+
+A model testing the log's core found it. If the rules or a consumer had read a lost batch and no replica had, `abandon` removes its ID, because queries need the resend. Those readers then got it again.
+
+**Fix.** A process remembers the IDs that it has read. After a gap, `DuplicateMarker` marks their resends, and the jobs and consumers skip them. A reader that rewinds, and so gets a gap in place of the batch, processes the resend.
+The cursor cannot simply omit such a batch: a job that stops within a read computes its checksum from all batches.
+
+**Rejected.** The resend's record could carry its former sequence. But the new writer knows only what its last heartbeat told it, and the batches that clients resend are precisely the later ones.
+
+**Cost.** 0.25% of the heap of job nodes and consumers.
+
+**What remains.** A restarted consumer, or another job node, lacks the IDs. Each commit would have to store all IDs that no replica has flushed, about 20 MB five times a second at the fleet's rate.
+Or readers would wait for the replicas' flushes, which delays every alert by up to a minute and stops it with the replicas. We built neither.
+
+**Tests.** `AbandonmentTest.consumerDoesNotGetTheResendOfALostBatchThatItHasRead` and `consumerThatRewindsBeforeALostBatchGetsItsResend`. The case with a restart is expected to fail.
