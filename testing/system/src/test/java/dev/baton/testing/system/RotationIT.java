@@ -19,12 +19,14 @@ import dev.baton.testing.harness.ProcessCluster;
 import dev.baton.testing.harness.ScramBrokers;
 import dev.baton.verify.VerifierReport;
 import dev.baton.verify.api.Deadline;
+import dev.baton.verify.probe.Delay;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,7 @@ class RotationIT {
           "baton verify probes", TIMEOUT, () -> linesOf(verifyLog).toString().contains("probing"));
 
       rotateSecretAndAuthority();
+      Instant ownKafkaStart = Instant.now();
       rotateKafkaPassword(brokers);
 
       verify.destroy();
@@ -79,10 +82,23 @@ class RotationIT {
       List<String> reports =
           linesOf(verifyLog).stream().filter(line -> line.startsWith("{")).toList();
       assertThat(reports).as(Files.readString(verifyLog)).hasSize(1);
+      VerifierReport report = Json.MAPPER.readValue(reports.getFirst(), VerifierReport.class);
+      assertThat(report.violations()).allMatch(violation -> violation.kind().isTimeBound());
       // Brokers with Kafka's default timeouts are outside the time bounds.
-      assertThat(Json.MAPPER.readValue(reports.getFirst(), VerifierReport.class).violations())
-          .allMatch(violation -> violation.kind().isTimeBound());
+      if (ProcessCluster.HAS_CORES_FOR_TIME_BOUNDS) {
+        assertThat(report.delays())
+            .filteredOn(delay -> Instant.parse(delay.startTime()).isBefore(ownKafkaStart))
+            .noneMatch(RotationIT::exceedsTimeBound);
+      }
     }
+  }
+
+  private static boolean exceedsTimeBound(Delay delay) {
+    return switch (delay.measure()) {
+      case ACK -> delay.longestMs() > 5_000;
+      case FRESHNESS -> delay.longestMs() > 10_000;
+      case JOB_LAG -> false;
+    };
   }
 
   private void rotateSecretAndAuthority() throws Exception {
