@@ -34,6 +34,14 @@ final class Consumers {
     NAMES.forEach(this::waitUntilRegistered);
   }
 
+  /** Registers a consumer that then reads nothing until {@link #startConsumer}. */
+  void registerStopped(String name) throws IOException {
+    startConsumer(name);
+    waitUntilRegistered(name);
+    waitUntilCaughtUp();
+    killConsumer(name);
+  }
+
   void toggleConsumer(String name) throws IOException {
     if (runningProcesses.containsKey(name)) {
       killConsumer(name);
@@ -45,7 +53,8 @@ final class Consumers {
   /** Needs a cluster to which nobody sends. */
   void assertComplete(List<Tenant> tenants) throws IOException {
     waitUntilCaughtUp();
-    for (String name : NAMES) {
+    assertThat(runningProcesses.keySet()).containsAll(NAMES);
+    for (String name : runningProcesses.keySet()) {
       Map<Integer, Long> lastSequenceByPartition = new HashMap<>();
       Map<Integer, Map<Integer, Integer>> eventCounts = new HashMap<>();
       for (JsonNode event : readEvents(name)) {
@@ -77,7 +86,7 @@ final class Consumers {
     List.copyOf(runningProcesses.keySet()).forEach(this::killConsumer);
   }
 
-  private void startConsumer(String name) throws IOException {
+  void startConsumer(String name) throws IOException {
     cluster.logStep("start consumer " + name);
     runningProcesses.put(name, cluster.startConsumer(name));
   }

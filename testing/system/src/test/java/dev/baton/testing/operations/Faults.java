@@ -42,8 +42,20 @@ final class Faults {
     nodes.waitUntilReady(nodes.listAll());
   }
 
+  /** Returns the name of the log cluster, which does not return. */
+  String eraseActiveLogCluster() throws IOException, InterruptedException {
+    String name = getActiveLogCluster();
+    nodes.killNodes(nodes.listLogCluster(name));
+    nodes.wipeDisks(nodes.listLogCluster(name));
+    return name;
+  }
+
+  private String getActiveLogCluster() {
+    return cluster.admin().getPartition(0).required("log_cluster").asText();
+  }
+
   private void failLogCluster(Duration duration) throws IOException, InterruptedException {
-    String name = cluster.admin().getPartition(0).required("log_cluster").asText();
+    String name = getActiveLogCluster();
     interruptNodes(nodes.listLogCluster(name).subList(random.nextInt(2), 3), duration);
   }
 

@@ -64,6 +64,13 @@ final class Operator {
     }
   }
 
+  /** No operation changes this tenant, and its model permits no erasure. */
+  Tenant createLimitedTenant(int maxStoredBytes) {
+    Tenant tenant = createTenant("limited");
+    patchTenant(tenant, Map.of("max_stored_bytes", maxStoredBytes));
+    return tenant;
+  }
+
   /** The command may fail during a fault. It always updates the same directory. */
   ProcessCluster.CommandResult takeBackup() throws IOException, InterruptedException {
     ProcessCluster.CommandResult result =

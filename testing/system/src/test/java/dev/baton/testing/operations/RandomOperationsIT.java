@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -29,28 +31,25 @@ class RandomOperationsIT {
 
   private static final Duration ROUND_DURATION = Duration.ofSeconds(100);
   private static final String TRIGGER_PATH = "/1/triggers/" + Tenant.KEPT_DATASET;
+  private static final String STOPPED_CONSUMER = "stopped";
+  private static final int SMALL_BATCH_COUNT = 1500;
+
+  /** More than a batch takes in a row group, and less than in the flush at an epoch's end. */
+  private static final int MAX_BYTES_PER_BATCH = 130;
 
   @RegisterExtension final ProcessCluster cluster = new ProcessCluster();
   private Consumers consumers;
   private Operator operator;
+  private Faults faults;
 
   @Test
   void losesNoEventThatNoDecisionCovers() throws Exception {
-    cluster.startCluster(
-        new LocalOptions()
-            .setPartitionCount(Operator.PARTITION_COUNT)
-            .setEngine("green", System.getProperty("operations.green", "bookkeeper"))
-            .setLogRetentionSeconds(5));
-    SplittableRandom random = new SplittableRandom(Long.getLong("operations.seed", 1));
-    consumers = new Consumers(cluster);
-    consumers.startAll();
-    operator = new Operator(cluster, consumers, random.split());
-    Faults faults = new Faults(cluster, random.split());
+    startCluster(1);
     String triggerId = createTrigger();
 
     for (int round = 0; round < Integer.getInteger("operations.rounds", 1); round++) {
       cluster.logStep("round " + round);
-      runRound(faults);
+      runRound();
       consumers.startAll();
       operator.moveAllPartitions();
       operator.tenants.forEach(Tenant::assertComplete);
@@ -63,7 +62,42 @@ class RandomOperationsIT {
     assertBackupIsComplete();
   }
 
-  private void runRound(Faults faults) throws IOException, InterruptedException {
+  /** The stopped consumer needs every record of the round, whichever writer confirmed it. */
+  @Test
+  void losesNoEventToASizeLimitThatItFitsOrToAnErasedLogCluster() throws Exception {
+    startCluster(2);
+    consumers.registerStopped(STOPPED_CONSUMER);
+    Tenant limited = operator.createLimitedTenant(SMALL_BATCH_COUNT * MAX_BYTES_PER_BATCH);
+    runRound();
+    consumers.startAll();
+
+    IntStream.range(0, SMALL_BATCH_COUNT).parallel().forEach(_ -> limited.sendBatch());
+    operator.moveAllPartitions();
+    List<Tenant> tenants = Stream.concat(operator.tenants.stream(), Stream.of(limited)).toList();
+    tenants.forEach(Tenant::sendBatch);
+    String erasedName = faults.eraseActiveLogCluster();
+    tenants.forEach(Tenant::sendBatch);
+    cluster.admin().retireLogCluster(erasedName);
+
+    consumers.startConsumer(STOPPED_CONSUMER);
+    consumers.assertComplete(tenants);
+    tenants.forEach(Tenant::assertComplete);
+  }
+
+  private void startCluster(long defaultSeed) throws Exception {
+    cluster.startCluster(
+        new LocalOptions()
+            .setPartitionCount(Operator.PARTITION_COUNT)
+            .setEngine("green", System.getProperty("operations.green", "bookkeeper"))
+            .setLogRetentionSeconds(5));
+    SplittableRandom random = new SplittableRandom(Long.getLong("operations.seed", defaultSeed));
+    consumers = new Consumers(cluster);
+    consumers.startAll();
+    operator = new Operator(cluster, consumers, random.split());
+    faults = new Faults(cluster, random.split());
+  }
+
+  private void runRound() throws IOException, InterruptedException {
     AtomicBoolean isOver = new AtomicBoolean();
     try (TaskGroup tasks = new TaskGroup()) {
       for (int index = 0; index < Operator.TENANT_COUNT; index++) {
