@@ -233,7 +233,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
       exclusionEndMs = ThreadEventLoop.readMonotonicMs() + LOST_LEADER_EXCLUSION_MS;
     }
     electionStartMs = ThreadEventLoop.readMonotonicMs();
-    Election election = super.makeLEStrategy();
+    Election election =
+        new ReconnectingElection(super.makeLEStrategy(), getQuorumCnxManager()::softHalt);
     return guard.isVerified()
         ? election
         : new Election() {
