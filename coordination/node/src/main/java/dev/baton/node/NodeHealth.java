@@ -55,8 +55,7 @@ public final class NodeHealth {
    */
   public void addIsolationCheck(BooleanSupplier isMetadataConnected) {
     addLinkCheck(() ->
-        !isMetadataConnected.getAsBoolean()
-                && listPartitions().stream().allMatch(NodeHealth::isStalled)
+        !isMetadataConnected.getAsBoolean() && isLogStalled()
             ? List.of("cut off: no controller answers, and no partition makes progress")
             : List.of());
   }
@@ -134,6 +133,14 @@ public final class NodeHealth {
 
   private List<PartitionStatus> listPartitions() {
     return partitionSources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
+  /** A node without partitions is judged by its pings, or every election would make it unready. */
+  private boolean isLogStalled() {
+    List<PartitionStatus> partitions = listPartitions();
+    return partitions.isEmpty()
+        ? measureLatencyMs().orElse(Long.MAX_VALUE) > STALL_THRESHOLD_MS
+        : partitions.stream().allMatch(NodeHealth::isStalled);
   }
 
   private static boolean isStalled(PartitionStatus status) {

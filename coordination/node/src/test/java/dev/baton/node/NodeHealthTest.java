@@ -15,6 +15,17 @@ class NodeHealthTest {
     assertThat(listProblems(true, 5_000, 5_000)).isEmpty();
   }
 
+  @Test
+  void nodeWithoutPartitionsStaysReadyDuringAnElectionWhileOtherZonesAnswer() {
+    NodeHealth health = new NodeHealth();
+    health.addIsolationCheck(() -> false);
+    health.addLatencySource(() -> 5);
+    assertThat(health.getStatus().problems()).isEmpty();
+
+    health.addLatencySource(() -> 5_000);
+    assertThat(health.getStatus().problems()).singleElement().asString().contains("cut off");
+  }
+
   private static List<String> listProblems(
       boolean isMetadataConnected, long stalenessMs, long ackLatencyMs) {
     NodeHealth health = new NodeHealth();
