@@ -1,4 +1,4 @@
-# history-1: Packet loss on the leading controller's zone stopped partitions (partly fixed)
+# history-1: Packet loss on the leading controller's zone stopped partitions
 
 Found by a model testing the time bounds. With 30% loss on that zone, 4 of 10 rounds held a third of the partitions for 12 to 24 s.
 
@@ -13,9 +13,27 @@ block the quorum.
 **Measured** with the finder's script on 8 cores, beside other load on the machine: holds of 7.2, 6.8, 2.3, 6.9, 2.5, 1.3 and 2.4 s. The earlier release was not run under
 the same conditions. In the first of these rounds, a healthy leader served 1.9 s after the loss began, but the first takeover followed only after 6.4 s, with 16% of the CPU idle.
 
-**Second cause, open.** The lossy writer answers often enough to reset its reply delay, and busy standbys defer a takeover. That is inferred from the logs and a simulation.
+**Second cause.** The lossy writer answers often enough to reset its reply delay, and busy standbys defer a takeover. That is inferred from the logs and a simulation.
 Two models of loss that delay single messages did not show it in 160 seeds. One that stalls a whole link, with TCP's doubling timeout and saturated nodes, showed it in
 9 of 100. None showed coverage-1, the loss on one link.
 
-**Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, which is
-expected to fail, for the second.
+**Fix.** Delays cannot tell loss from load, but TCP's retransmission counters can. `LossSampler` reads them for small calls, `LossProbe` supplies such calls and exchanges the
+findings, and a standby takes over at once if a second zone confirms its own. The logs showed two more mistakes: the lossy node took partitions from healthy ones, and
+`FailoverClient` left a controller only after complete silence. Finally, a reply no longer restarts the 2 s that a saturated writer has.
+
+| Rule, in `PacketLossTest` | Seeds over 5 s |
+| --- | --- |
+| Before | 9 of 100 |
+| Only summing the recent reply delays | 3 of 100 |
+| Only retransmissions, counted at the reply | 4 of at least 172 |
+| Both, counted after 260 ms | 0 of 100 |
+
+**A failed attempt.** The first version counted a loss when its reply arrived. All connections could then be in TCP's backoff at once: one detection took 4 s, and another expired in mid-fault.
+
+**Third cause.** With that version, one round still took 7.5 s: a *healthy* node found no quorum of bookies, 13 s after the previous round's loss had ended. In another run, `ss -ti`
+showed why that can happen: BBR paced a bookie connection at 368 kbit/s with 1.9 MB queued, 4 s after the loss. `BookieMonitor` now resets such a connection.
+
+**Cost.** Six more connections and 5 pings a second between ingest nodes that share a partition. A reset bookie must repair the entries that were queued. Without Linux's epoll, loss is not measured.
+
+**Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, `LossSamplerTest` and
+`FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. No test covers the reset itself.

@@ -3,6 +3,7 @@ package dev.baton.node;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.transport.rpc.PacketLoss;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.concurrent.CompletableFuture;
@@ -17,5 +18,12 @@ public record NodeCalls(RpcClient rpc, TableCache<NodeInfo> nodes) {
         .orElseGet(() ->
             CompletableFuture.failedFuture(
                 new UnavailableException("node " + nodeName + " is not registered")));
+  }
+
+  public PacketLoss getPacketLoss(String nodeName) {
+    return nodes
+        .getValue(nodeName)
+        .map(node -> rpc.getPacketLoss(node.rpcEndpoint()))
+        .orElse(PacketLoss.UNMEASURED);
   }
 }

@@ -4,6 +4,9 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.simulation.SimulatedNetwork;
 import dev.baton.log.simulation.SimulatedProcess;
+import dev.baton.transport.rpc.LossHistory;
+import dev.baton.transport.rpc.LossSampler;
+import dev.baton.transport.rpc.PacketLoss;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import dev.baton.transport.rpc.RpcRouter;
@@ -27,6 +30,27 @@ public final class SimulatedRpc {
     }
   }
 
+  private record ConnectionKey(Endpoint target, String methodName) {}
+
+  private static final class Connection {
+    private final LossSampler sampler;
+    private int pendingCount;
+
+    Connection(LossSampler sampler) {
+      this.sampler = sampler;
+    }
+
+    void sampleCall(int requestBytes, CompletableFuture<byte[]> reply) {
+      sampler.recordRequest(requestBytes, pendingCount++ == 0);
+      reply.whenComplete((_, failure) -> {
+        pendingCount--;
+        if (failure == null) {
+          sampler.recordReply();
+        }
+      });
+    }
+  }
+
   private final SimulatedNetwork network;
   private final Map<String, Server> servers = new HashMap<>();
 
@@ -44,18 +68,45 @@ public final class SimulatedRpc {
   /** Returns a client that, unlike the real one, may deliver a request twice. */
   public RpcClient createClient(SimulatedProcess process) {
     return new RpcClient() {
+      private final Map<Endpoint, LossHistory> lossHistories = new HashMap<>();
+      private final Map<ConnectionKey, Connection> connections = new HashMap<>();
+
+      // A run without stalls is spared the cost of the probes.
+      @Override
+      public PacketLoss getPacketLoss(Endpoint target) {
+        return network.hasStalledAnyLink()
+            ? getLossHistory(target).classifyLoss(process.monotonicMs())
+            : PacketLoss.UNMEASURED;
+      }
+
       @Override
       public <Q, R> CompletableFuture<R> call(
           Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs) {
         byte[] encoded = method.requestCodec().encoder().apply(request);
-        return network
-            .callWithDuplicates(
+        CompletableFuture<byte[]> reply =
+            network.callWithDuplicates(
                 process,
                 target.host(),
                 encoded.length,
                 timeoutMs,
-                () -> dispatchCall(target.host(), method.name(), encoded))
-            .thenApply(method.replyCodec().decoder());
+                () -> dispatchCall(target.host(), method.name(), encoded));
+        if (network.hasStalledAnyLink()) {
+          connections
+              .computeIfAbsent(
+                  new ConnectionKey(target, method.name()),
+                  _ ->
+                      new Connection(
+                          new LossSampler(
+                              process,
+                              getLossHistory(target),
+                              () -> network.countRetransmissions(process.name(), target.host()))))
+              .sampleCall(encoded.length, reply);
+        }
+        return reply.thenApply(method.replyCodec().decoder());
+      }
+
+      private LossHistory getLossHistory(Endpoint target) {
+        return lossHistories.computeIfAbsent(target, _ -> new LossHistory());
       }
     };
   }

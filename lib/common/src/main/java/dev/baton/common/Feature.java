@@ -86,6 +86,8 @@ public enum Feature {
 
   /** Controllers ping each other, and two avoid a leader whose links lose packets. */
   CONTROLLER_PINGS(4),
+  /** Ingest nodes and Kafka brokers tell their peers to which nodes they lose packets. */
+  LOSS_PROBES(4),
   PACKED_STATUS(3),
 
   /** Replicas tell writers how far they have read. */

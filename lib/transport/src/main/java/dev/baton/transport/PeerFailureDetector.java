@@ -106,6 +106,17 @@ public final class PeerFailureDetector {
     return peer == null ? 0 : peer.medianRoundTripMs;
   }
 
+  /** Returns the present reply delay plus those of the latest five round trips that were slow. */
+  public long sumRecentDelaysMs(String name) {
+    Peer peer = peers.get(name);
+    return peer == null
+        ? 0
+        : measureReplyDelayMs(name)
+            + Arrays.stream(peer.roundTripsMs)
+                .filter(durationMs -> durationMs >= slowRoundTripMs)
+                .sum();
+  }
+
   /** Returns the usual round trip or the present reply delay, whichever is longer. */
   public long measureDelayMs(String name) {
     return Math.max(getRoundTripMs(name), measureReplyDelayMs(name));

@@ -21,6 +21,7 @@ final class FailureEvidence {
   private final FailoverTimeouts timeouts;
   private final LocalHealth health;
   private final PeerHeadroom headroom;
+  private final PeerLoss loss;
   private final MetadataProbe metadata;
   private final Function<String, ClusterProbe> clusterProbes;
   private final Supplier<List<PartitionWriter>> localWriters;
@@ -36,11 +37,13 @@ final class FailureEvidence {
       FailoverTimeouts timeouts,
       LocalHealth health,
       PeerHeadroom headroom,
+      PeerLoss loss,
       Function<String, ClusterProbe> clusterProbes,
       Supplier<List<PartitionWriter>> localWriters) {
     this.host = host;
     this.timeouts = timeouts;
     this.headroom = headroom;
+    this.loss = loss;
     this.clusterProbes = clusterProbes;
     this.localWriters = localWriters;
     this.health = health;
@@ -63,6 +66,10 @@ final class FailureEvidence {
     return headroom;
   }
 
+  PeerLoss loss() {
+    return loss;
+  }
+
   /** Records that a planned handoff to this node has ended. */
   void recordReceipt() {
     lastReceiptMs = health.readRunningMs();
@@ -81,6 +88,7 @@ final class FailureEvidence {
     peers().retainPeers(nodeNames);
     nodeNames.forEach(peers()::recordRequest);
     headroom.pollPeers(nodeNames);
+    loss.pingPeers(nodeNames);
     Map<String, List<String>> zones =
         nodeNames.stream()
             .collect(Collectors.groupingBy(host::getZone, HashMap::new, Collectors.toList()));

@@ -61,13 +61,17 @@ public final class PartitionSupervisor {
     this.host = host;
     LocalHealth health = new LocalHealth(TIMEOUTS, host.loop()::monotonicMs);
     PeerHeadroom headroom = new PeerHeadroom(host, node);
-    this.evacuations = new EvacuationPolicy(host, health, headroom::doesLoadExplainStalls);
+    PeerLoss loss = new PeerLoss(host, node);
+    this.evacuations =
+        new EvacuationPolicy(
+            host, health, () -> headroom.doesLoadExplainStalls() || loss.hasLossyLink());
     this.evidence =
         new FailureEvidence(
             host,
             TIMEOUTS,
             health,
             headroom,
+            loss,
             name -> evacuations.getDetector(name).probe(),
             this::listWriters);
     this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());

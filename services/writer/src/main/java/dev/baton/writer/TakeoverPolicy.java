@@ -25,6 +25,8 @@ final class TakeoverPolicy {
     UNREACHABLE,
     /** Its node answers, but confirms no append. */
     STALLED,
+    /** Two other zones have heavy packet loss to its node. */
+    LOSSY,
     /** The controller has demoted its node. */
     DEMOTED
   }
@@ -44,6 +46,7 @@ final class TakeoverPolicy {
    * @param demotedMs for how long its node has been demoted while this one received no partition,
    *     or 0
    * @param isDeferred it is saturated, or this node has no headroom for its work
+   * @param isLossy see {@link Symptom#LOSSY}
    */
   record WriterEvidence(
       PeerFailureDetector.State nodeState,
@@ -52,7 +55,8 @@ final class TakeoverPolicy {
       long stallMs,
       long unchangedLogMs,
       long demotedMs,
-      boolean isDeferred) {}
+      boolean isDeferred,
+      boolean isLossy) {}
 
   /**
    * What a standby knows of itself.
@@ -107,6 +111,10 @@ final class TakeoverPolicy {
     if (writer.demotedMs() >= timeouts.moveDeadlineMs() + extraMs + moveMs
         && moveMs <= writerDelayMs) {
       return new Classification(Symptom.DEMOTED, true);
+    }
+    // Each connection stalls by itself, so prompt heartbeats say nothing about the batches.
+    if (writer.isLossy()) {
+      return new Classification(Symptom.LOSSY, true);
     }
     if (writer.nodeState() == PeerFailureDetector.State.SUSPECTED
         && !writer.hasReplacedThisNode()) {

@@ -118,14 +118,18 @@ final class WriterMonitor {
       return;
     }
     demotedSinceMs = trackCondition(demotedSinceMs, isDemoted(writer));
-    // Load makes single replies late. One silence after another means that the writer hardly runs.
+    // Load makes single replies late. One silence after another means that the writer hardly runs,
+    // or loses packets.
     boolean isStarved =
         evidence.peers().getState(writer) == PeerFailureDetector.State.SUSPECTED
-            && evidence.peers().getRoundTripMs(writer) >= timeouts.slowMs();
+            && (evidence.peers().getRoundTripMs(writer) >= timeouts.slowMs()
+                || evidence.peers().sumRecentDelaysMs(writer)
+                    >= timeouts.saturatedReplyTimeoutMs());
+    // A lossy link between two zones can stall the log cluster for any writer.
     boolean isDeferred =
         !isStarved
             && (stallMs >= timeouts.slowMs() || evidence.peers().isLate(writer))
-            && evidence.headroom().isTakeoverDeferred(writer);
+            && (evidence.headroom().isTakeoverDeferred(writer) || evidence.loss().hasLossyLink());
     // The reference costs a trial segment, so it is taken only shortly before it is needed.
     long referenceStallMs =
         isDeferred ? timeouts.maxStallMs() - timeouts.stallMs() : timeouts.slowMs();
@@ -140,9 +144,10 @@ final class WriterMonitor {
                 stallMs,
                 logProbe.getUnchangedMs(),
                 Math.min(measureDurationMs(demotedSinceMs), evidence.measureReceiptAgeMs()),
-                isDeferred),
+                isDeferred,
+                evidence.loss().isNodeLossy(writer)),
             new TakeoverPolicy.LocalEvidence(
-                evidence.health().state(),
+                getLocalState(),
                 evidence.metadata().measureRoundTripMs(),
                 stallMs >= referenceStallMs ? measureOwnAppendMs() : 0));
     failedSinceMs = trackCondition(failedSinceMs, classification.hasFailed());
@@ -174,6 +179,14 @@ final class WriterMonitor {
     return classification.hasFailed()
         ? Optional.of(Acquisition.TAKE_OVER).filter(_ -> isTakeoverDue())
         : Optional.of(Acquisition.RECEIVE).filter(_ -> isMoveDue());
+  }
+
+  /** A node that loses packets to both other zones finds their writers slow. */
+  private LocalHealth.State getLocalState() {
+    LocalHealth.State state = evidence.health().state();
+    return evidence.loss().isThisNodeLossy()
+        ? new LocalHealth.Isolated(state.extraTimeoutMs())
+        : state;
   }
 
   /** If so, a failed link does not explain the writer's reply delay. */
@@ -211,9 +224,17 @@ final class WriterMonitor {
                 measureDurationMs(inSyncSinceMs),
                 hasLostPartition))
         && (isWriterDraining() || evidence.headroom().isMoveGranted(ownership.writer()))
+        && !isMoveBlockedByLoss()
         && (!hasLostPartition
             || isWriterDraining()
             || measureOwnAppendMs() < timeouts.maxHealthyAppendMs());
+  }
+
+  /** Rebalancing waits for intact links. A stop or a drain must end even without them. */
+  private boolean isMoveBlockedByLoss() {
+    return !isWriterDraining()
+        && candidates.contains(ownership.writer())
+        && evidence.loss().hasLossyPeer();
   }
 
   private long measureOwnAppendMs() {

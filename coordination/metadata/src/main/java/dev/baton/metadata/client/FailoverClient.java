@@ -37,6 +37,17 @@ final class FailoverClient {
   /** A client does not return to its preferred controller while a probe of it takes longer. */
   private static final long MAX_PREFERRED_PROBE_MS = 50;
 
+  /** After this time an operation makes the client test its connection to the controller. */
+  private static final long LATE_OPERATION_MS = 200;
+
+  private static final long LATE_PROBE_MS = 150;
+
+  /** A change repeats every unfinished operation. */
+  private static final long MIN_CHANGE_INTERVAL_MS = 3_000;
+
+  /** One prompt probe does not show that a link has stopped losing packets. */
+  private static final long RETURN_DELAY_MS = 30_000;
+
   private record Operation<T>(
       Function<ControllerChannel, CompletableFuture<T>> attempt, CompletableFuture<T> result) {}
 
@@ -53,6 +64,9 @@ final class FailoverClient {
   private @Nullable ControllerChannel active;
   private long replyTimeoutMs = MIN_REPLY_TIMEOUT_MS;
   private long lastReplyMs;
+  private boolean isTestingActive;
+  private long nextChangeMs = Long.MIN_VALUE;
+  private long nextReturnMs = Long.MIN_VALUE;
   private String lastFailure = "no reply";
   private boolean isClosed;
   private volatile boolean isConnected;
@@ -87,12 +101,15 @@ final class FailoverClient {
                   failOperation(
                       operation,
                       "no quorum of the controllers " + controllers + " answers: " + lastFailure));
+      Cancellable lateness =
+          loop.schedule(LATE_OPERATION_MS, () -> testActiveController(operation));
       operation
           .result()
           .whenComplete((_, _) ->
               loop.execute(() -> {
                 unfinished.remove(operation);
                 timeout.cancel();
+                lateness.cancel();
               }));
       if (active != null) {
         startAttempt(operation, active);
@@ -140,6 +157,46 @@ final class FailoverClient {
         this::checkReplyTimeout);
   }
 
+  /** A connection that loses packets delivers replies too often to count as silent. */
+  private void testActiveController(Operation<?> lateOperation) {
+    if (lateOperation.result().isDone()) {
+      return;
+    }
+    loop.schedule(LATE_OPERATION_MS, () -> testActiveController(lateOperation));
+    if (active == null || isTestingActive || loop.monotonicMs() < nextChangeMs) {
+      return;
+    }
+    isTestingActive = true;
+    Endpoint tested = active.controller();
+    CompletableFuture<MetadataReply> probe = sendProbe(tested, true);
+    loop.onCompletion(probe, _ -> isTestingActive = false, _ -> isTestingActive = false);
+    loop.schedule(LATE_PROBE_MS, () -> leaveLateController(tested, probe));
+  }
+
+  /** Changes to a controller that answers promptly while {@code probe} is still unanswered. */
+  private void leaveLateController(Endpoint late, CompletableFuture<MetadataReply> probe) {
+    if (probe.isDone() || !isActive(late) || !isConnected) {
+      return;
+    }
+    loop.schedule(2 * LATE_PROBE_MS, () -> leaveLateController(late, probe));
+    long sentMs = loop.monotonicMs();
+    for (Endpoint other : controllers) {
+      if (!other.equals(late)) {
+        loop.onCompletion(
+            sendProbe(other, true),
+            _ -> {
+              long nowMs = loop.monotonicMs();
+              if (nowMs - sentMs <= MAX_PREFERRED_PROBE_MS && !probe.isDone() && isActive(late)) {
+                nextChangeMs = nowMs + MIN_CHANGE_INTERVAL_MS;
+                nextReturnMs = nowMs + RETURN_DELAY_MS;
+                activateController(other);
+              }
+            },
+            _ -> {});
+      }
+    }
+  }
+
   private void startSearch() {
     isConnected = false;
     controllers.forEach(this::probeController);
@@ -148,7 +205,7 @@ final class FailoverClient {
   /** Returns to the preferred controller, and reopens a broken connection to any other. */
   private void probeStandbys() {
     for (Endpoint controller : controllers) {
-      if (!controller.equals(preferredController)) {
+      if (!controller.equals(preferredController) || loop.monotonicMs() < nextReturnMs) {
         sendProbe(controller, false);
       } else if (!isActive(controller)) {
         probeController(controller);

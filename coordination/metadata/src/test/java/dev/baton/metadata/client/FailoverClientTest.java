@@ -68,6 +68,24 @@ class FailoverClientTest {
     assertThat(channels).hasSize(1);
   }
 
+  @RepeatedTest(20) // The preferred controller is random.
+  void lateOperationLeavesAStalledConnectionAndPromptProbesDoNotUndoThat() {
+    answerCalls("a");
+    CompletableFuture<String> result = startOperation();
+
+    loop.advanceTime(360);
+    answerCalls("b");
+    answerCalls("b");
+    assertThat(result).isCompletedWithValue("b");
+
+    for (int step = 0; step < 1_000; step++) {
+      var _ = startOperation();
+      loop.advanceTime(20);
+      List.of("a", "b", "c").forEach(this::answerCalls);
+    }
+    assertThat(channels).hasSize(2);
+  }
+
   @Test
   void operationFailsWithoutAQuorum() {
     CompletableFuture<String> result = startOperation();

@@ -1,6 +1,7 @@
 package dev.baton.transport.rpc;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExecutorEventLoop;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.transport.ConnectionErrors;
@@ -66,6 +67,7 @@ final class ClientConnection extends FrameHandler {
   private final EventLoop loop;
   private final Consumer<ClientConnection> onClosed;
   private final byte[] hello;
+  private final LossSampler lossSampler;
   private final Map<Integer, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
   private @Nullable Channel channel;
   private @Nullable UnavailableException closeCause;
@@ -79,12 +81,15 @@ final class ClientConnection extends FrameHandler {
       String methodName,
       Handshake handshake,
       EventLoop loop,
+      LossHistory lossHistory,
       Consumer<ClientConnection> onClosed) {
     this.target = target;
     this.methodName = methodName;
     this.handshake = handshake;
     this.loop = loop;
     this.onClosed = onClosed;
+    this.lossSampler =
+        new LossSampler(new ExecutorEventLoop(loop), lossHistory, this::countRetransmissions);
     this.hello = Handshake.createHello(methodName);
   }
 
@@ -130,6 +135,7 @@ final class ClientConnection extends FrameHandler {
     PendingCall<?> call =
         frame.type() == Frame.KEEP_ALIVE ? null : pendingCalls.remove(frame.callId());
     if (call != null) {
+      lossSampler.recordReply();
       call.completeWith(frame);
     }
   }
@@ -192,6 +198,7 @@ final class ClientConnection extends FrameHandler {
       result.completeExceptionally(
           createFailure(request.length + " bytes do not fit the send queue"));
     } else {
+      lossSampler.recordRequest(request.length, isAuthenticated() && pendingCalls.isEmpty());
       int callId = nextCallId++;
       ScheduledFuture<?> timer =
           loop.schedule(() -> expireCall(callId), remainingMs, TimeUnit.MILLISECONDS);
@@ -234,6 +241,12 @@ final class ClientConnection extends FrameHandler {
       writer.sendFrame(Frame.KEEP_ALIVE_FRAME);
     }
     scheduleTick();
+  }
+
+  private long countRetransmissions() {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
   }
 
   private boolean isRetransmitting() {

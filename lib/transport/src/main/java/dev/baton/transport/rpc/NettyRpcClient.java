@@ -4,9 +4,11 @@ import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.MemberCertificates;
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.transport.NetworkThreads;
 import dev.baton.transport.TlsContexts;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +28,7 @@ public final class NettyRpcClient implements RpcClient, Service {
 
   private final Map<Key, ClientConnection> connections = new ConcurrentHashMap<>();
   private final Set<Key> recentFailures = ConcurrentHashMap.newKeySet();
+  private final Map<Endpoint, LossHistory> lossHistories = new ConcurrentHashMap<>();
   private final Handshake handshake;
   private final @Nullable SslContext tls;
   private final NetworkThreads threads;
@@ -56,11 +59,22 @@ public final class NettyRpcClient implements RpcClient, Service {
   }
 
   @Override
+  public PacketLoss getPacketLoss(Endpoint target) {
+    return Epoll.isAvailable()
+        ? getLossHistory(target).classifyLoss(ThreadEventLoop.readMonotonicMs())
+        : PacketLoss.UNMEASURED;
+  }
+
+  @Override
   public void close() {
     if (!isClosed) {
       isClosed = true;
       connections.values().forEach(ClientConnection::close);
     }
+  }
+
+  private LossHistory getLossHistory(Endpoint target) {
+    return lossHistories.computeIfAbsent(target, _ -> new LossHistory());
   }
 
   private ClientConnection openConnection(Key key) {
@@ -70,6 +84,7 @@ public final class NettyRpcClient implements RpcClient, Service {
             key.methodName(),
             handshake,
             threads.selectLoop(),
+            getLossHistory(key.target()),
             closed -> removeConnection(key, closed));
     long delayMs =
         recentFailures.contains(key)

@@ -13,4 +13,9 @@ public interface RpcClient {
    */
   <Q, R> CompletableFuture<R> call(
       Endpoint target, RpcMethod<Q, R> method, Q request, long timeoutMs);
+
+  /** Classifies the link by the recent small calls to {@code target}, of all methods. */
+  default PacketLoss getPacketLoss(Endpoint target) {
+    return PacketLoss.UNMEASURED;
+  }
 }

@@ -59,6 +59,7 @@ public final class BookieConnections implements Service {
 
   private final BookieDirectory directory;
   private final BookKeeper client;
+  private final ChannelClients channels;
   private final BatchReadClient batchReads;
   private final EventLoopGroup threads;
 
@@ -81,8 +82,10 @@ public final class BookieConnections implements Service {
               .eventLoopGroup(threads)
               .allocator(ByteBufAllocator.DEFAULT)
               .build();
-      new ChannelClients(configuration, threads, ClientThread.createWorkerPool(threads), client)
-          .replaceStockClients();
+      channels =
+          new ChannelClients(
+              configuration, threads, ClientThread.createWorkerPool(threads), client);
+      channels.replaceStockClients();
       batchReads =
           new BatchReadClient(
               new ClientConfiguration(configuration).setReadEntryTimeout(8), threads, client);
@@ -182,6 +185,11 @@ public final class BookieConnections implements Service {
 
   boolean hasRepliedSince(String bookie, long monotonicMs) {
     return batchReads.hasRepliedSince(bookie, monotonicMs);
+  }
+
+  void resetLossyConnections(String bookie) {
+    channels.resetLossyConnections(bookie);
+    batchReads.resetLossyConnections(bookie);
   }
 
   void connectForReads(String bookie) {

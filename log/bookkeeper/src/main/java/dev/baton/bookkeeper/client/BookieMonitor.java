@@ -2,9 +2,7 @@ package dev.baton.bookkeeper.client;
 
 import dev.baton.common.EventLoop;
 import dev.baton.engine.LogServerSettings;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Polls every bookie, and records the results in {@link BookieStates}. */
 final class BookieMonitor {
@@ -15,7 +13,7 @@ final class BookieMonitor {
   private final BookieStates states;
   private final String localZone;
   private final EventLoop loop;
-  private final Set<String> pollsInFlight = ConcurrentHashMap.newKeySet();
+  private final PendingPolls pollsInFlight = new PendingPolls();
   private long roundCount;
 
   private BookieMonitor(BookieConnections connections, BookieStates states, String localZone) {
@@ -34,13 +32,19 @@ final class BookieMonitor {
   private void pollBookies() {
     boolean pollsAll = roundCount++ % ROUNDS_PER_HEALTHY_POLL == 0;
     for (LogServerSettings.Server server : connections.listServers()) {
-      if (pollsInFlight.contains(server.name())) {
+      if (pollsInFlight.hasPoll(server.name())) {
         states.suspectBookie(server.name());
       } else if (pollsAll || !states.isWritable(server.name())) {
-        pollsInFlight.add(server.name());
+        pollsInFlight.addPoll(server.name(), roundCount);
         pollBookie(server);
       }
     }
+    pollsInFlight
+        .findBackloggedBookie(
+            connections.listServers().stream().map(LogServerSettings.Server::name).toList(),
+            states::isWritable,
+            roundCount)
+        .ifPresent(connections::resetLossyConnections);
     loop.schedule(POLL_INTERVAL_MS, this::pollBookies);
   }
 
@@ -56,7 +60,7 @@ final class BookieMonitor {
           } else {
             states.suspectBookie(server.name());
           }
-          pollsInFlight.remove(server.name());
+          pollsInFlight.removePoll(server.name());
         });
   }
 }

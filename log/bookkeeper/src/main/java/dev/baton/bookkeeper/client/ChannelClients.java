@@ -4,11 +4,14 @@ import dev.baton.bookkeeper.security.ClientAuthentication;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -27,12 +30,14 @@ import org.apache.bookkeeper.tls.SecurityHandlerFactory;
  */
 class ChannelClients extends BookieClientImpl {
   private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 1_024;
+  private static final int MIN_LOSSY_RETRANSMISSION_COUNT = 3;
 
   private final ClientConfiguration configuration;
   private final EventLoopGroup threads;
   private final OrderedExecutor workers;
   private final BookKeeper client;
   private final ClientAuthentication authentication = new ClientAuthentication();
+  private final Map<EpollSocketChannel, String> bookiesByChannel = new ConcurrentHashMap<>();
 
   ChannelClients(
       ClientConfiguration configuration,
@@ -76,6 +81,26 @@ class ChannelClients extends BookieClientImpl {
     }
   }
 
+  /**
+   * Closes the connections to {@code bookie} that have lost packets, and discards their queues.
+   * Congestion control can keep such a connection at some kB/s long after the loss has ended.
+   */
+  void resetLossyConnections(String bookie) {
+    bookiesByChannel.forEach((channel, name) -> {
+      if (name.equals(bookie)) {
+        channel.eventLoop().execute(() -> resetIfLossy(channel));
+      }
+    });
+  }
+
+  private static void resetIfLossy(EpollSocketChannel channel) {
+    if (channel.isActive() && channel.tcpInfo().totalRetrans() >= MIN_LOSSY_RETRANSMISSION_COUNT) {
+      channel.config().setSoLinger(0);
+      // The first context bypasses TLS, whose closing message would wait behind the queue.
+      channel.pipeline().firstContext().close();
+    }
+  }
+
   /** Runs on a network thread, before BookKeeper handles {@code reply}. */
   void onReply(BookieId bookie, Object reply) {}
 
@@ -108,6 +133,10 @@ class ChannelClients extends BookieClientImpl {
 
       @Override
       public void handlerAdded(ChannelHandlerContext context) {
+        if (context.channel() instanceof EpollSocketChannel socket) {
+          bookiesByChannel.put(socket, bookie.getId());
+          socket.closeFuture().addListener(_ -> bookiesByChannel.remove(socket));
+        }
         // By default, a large reply is copied again whenever it outgrows its buffer.
         context
             .pipeline()

@@ -5,6 +5,7 @@ import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.node.NodeCalls;
 import dev.baton.transport.rpc.Codec;
+import dev.baton.transport.rpc.PacketLoss;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
@@ -31,6 +32,10 @@ public final class NodeCaller {
 
   List<String> listRelayedNodes() {
     return List.copyOf(relaysByTarget.keySet());
+  }
+
+  PacketLoss getPacketLoss(String nodeName) {
+    return calls.getPacketLoss(nodeName);
   }
 
   boolean isRegistered(String nodeName) {

@@ -3,6 +3,7 @@ package dev.baton.logclient.protocol;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
+import dev.baton.transport.rpc.PacketLoss;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * This process's path to one ingest node. A late or failed call starts pings on the path in use,
  * and if those are late too, on the others. The first path that answers promptly is taken, so none
- * changes if the node itself is slow or dead. Confined to the loop.
+ * changes if the node itself is slow or dead. A path with heavy packet loss is left although some
+ * of its replies are prompt. Confined to the loop.
  */
 public final class PeerLink {
   /** A path whose ping takes longer is used only if the present one is much slower still. */
@@ -33,6 +35,9 @@ public final class PeerLink {
 
   /** A change resends every batch in flight, which a saturated target cannot afford often. */
   private static final long MIN_CHANGE_INTERVAL_MS = 1_500;
+
+  /** A search includes the paths with heavy packet loss only after this time. */
+  private static final long LOSSY_PATH_DELAY_MS = 1_500;
 
   /** A target that was briefly stalled answers the waiting pings of all paths, in any order. */
   private static final long CHANGE_DELAY_MS = 50;
@@ -69,6 +74,7 @@ public final class PeerLink {
 
   private long nextChangeMs = Long.MIN_VALUE;
   private long nextDirectPingMs = Long.MIN_VALUE;
+  private long nextLossSearchMs = Long.MIN_VALUE;
   private long directSuccessStartMs;
   private boolean hasDirectPingSucceeded;
 
@@ -117,6 +123,9 @@ public final class PeerLink {
     } else if (calls.isEmpty()) {
       state = new Working();
     }
+    if (nowMs >= Math.max(nextChangeMs, nextLossSearchMs) && hasHeavyLoss(path)) {
+      leaveLossyPath(nowMs);
+    }
     if (!path.equals(DIRECT) && nowMs >= nextDirectPingMs) {
       testDirectPath(nowMs);
     }
@@ -142,8 +151,10 @@ public final class PeerLink {
 
   private void searchPath(long startMs, long nowMs) {
     state = new Searching(startMs, nowMs + SEARCH_INTERVAL_MS);
-    List<String> candidates = new ArrayList<>(List.of(DIRECT));
-    candidates.addAll(relayCandidates.apply(nowMs - startMs));
+    List<String> candidates = listPaths(nowMs - startMs);
+    if (nowMs - startMs < LOSSY_PATH_DELAY_MS) {
+      candidates.removeIf(candidate -> !candidate.equals(path) && hasHeavyLoss(candidate));
+    }
     long maxRoundTripMs = Math.max(MAX_ROUND_TRIP_MS, (nowMs - startMs) / MIN_SPEEDUP);
     for (String candidate : candidates) {
       pingPath(
@@ -160,6 +171,34 @@ public final class PeerLink {
     }
   }
 
+  private void leaveLossyPath(long nowMs) {
+    nextLossSearchMs = nowMs + SEARCH_INTERVAL_MS;
+    String lossyPath = path;
+    for (String candidate : listPaths(Long.MAX_VALUE)) {
+      if (!hasHeavyLoss(candidate)) {
+        pingPath(
+            candidate,
+            MAX_ROUND_TRIP_MS,
+            () -> {
+              if (path.equals(lossyPath)) {
+                usePath(candidate);
+              }
+            });
+      }
+    }
+  }
+
+  private List<String> listPaths(long searchMs) {
+    List<String> paths = new ArrayList<>(List.of(DIRECT));
+    paths.addAll(relayCandidates.apply(searchMs));
+    return paths;
+  }
+
+  /** Only the first hop is measured. A relay chooses its own path to the target. */
+  private boolean hasHeavyLoss(String relay) {
+    return caller.getPacketLoss(relay.equals(DIRECT) ? target : relay) == PacketLoss.HEAVY;
+  }
+
   private void testDirectPath(long nowMs) {
     nextDirectPingMs = nowMs + SEARCH_INTERVAL_MS;
     if (!hasDirectPingSucceeded) {
@@ -171,7 +210,7 @@ public final class PeerLink {
         MAX_ROUND_TRIP_MS,
         () -> {
           hasDirectPingSucceeded = true;
-          if (nowMs - directSuccessStartMs >= RETURN_DELAY_MS) {
+          if (nowMs - directSuccessStartMs >= RETURN_DELAY_MS && !hasHeavyLoss(DIRECT)) {
             usePath(DIRECT);
           }
         });

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -303,33 +302,13 @@ final class LogTopic {
         .value();
   }
 
-  /**
-   * Kafka's own assignment would skip a zone that is down. The first replica is the preferred
-   * leader. Leaders are shuffled, because writers are placed in rotation, and all partitions of one
-   * ingest node would otherwise have the same leader.
-   */
+  /** Kafka's own assignment would skip a zone that is down. */
   private Map<Integer, List<Integer>> assignReplicas(
       SortedMap<String, List<Integer>> brokersByRack) {
     if (brokersByRack.size() < COPY_COUNT) {
       throw new UnavailableException(
           "the topic needs brokers in 3 racks, but the racks are " + brokersByRack.keySet());
     }
-    List<List<Integer>> racks = List.copyOf(brokersByRack.values());
-    List<Integer> partitions = new ArrayList<>(IntStream.range(0, partitionCount).boxed().toList());
-    Collections.shuffle(partitions, new Random(0));
-    return IntStream.range(0, partitionCount)
-        .boxed()
-        .collect(Collectors.toMap(partitions::get, rank -> chooseReplicas(racks, rank)));
-  }
-
-  /**
-   * The followers' order alternates, so that a failed leader's partitions go to both other zones.
-   */
-  private static List<Integer> chooseReplicas(List<List<Integer>> racks, int rank) {
-    int round = rank / racks.size();
-    return (round % 2 == 0 ? IntStream.of(0, 1, 2) : IntStream.of(0, 2, 1))
-        .mapToObj(step -> racks.get((rank + step) % racks.size()))
-        .map(brokers -> brokers.get(round % brokers.size()))
-        .toList();
+    return ReplicaAssignment.assignReplicas(List.copyOf(brokersByRack.values()), partitionCount);
   }
 }

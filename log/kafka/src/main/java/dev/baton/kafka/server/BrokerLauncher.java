@@ -32,11 +32,13 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,6 +180,18 @@ final class BrokerLauncher {
   boolean hasRepairableDamage() {
     return getPhase() instanceof Phase.Serving serving
         && serving.scrubber().hasRepairableDamage(peers, BrokerSettings.listVoterIds(settings));
+  }
+
+  /** Returns a client that bootstraps from this broker. */
+  Admin createLocalAdmin() {
+    return createAdmin(Stream.of(self));
+  }
+
+  /** Returns Kafka's metadata of the topic, if it exists and the broker serves. */
+  Optional<TopicImage> findTopic() {
+    return getPhase() instanceof Phase.Serving(_, KafkaLogs logs, _)
+        ? Optional.ofNullable(logs.server().getImage().topics().getTopic(disk.topic()))
+        : Optional.empty();
   }
 
   BrokerPeers getPeers() {
@@ -322,14 +336,17 @@ final class BrokerLauncher {
   }
 
   private boolean isRedundant() {
-    String address =
-        streamPeers().map(peer -> peer.endpoint().toString()).collect(Collectors.joining(","));
-    try (Admin admin =
-        new ClientSettings(
-                address, PeerSecurity.createClientProperties(node.cluster().credentials()))
-            .createAdmin()) {
+    try (Admin admin = createAdmin(streamPeers())) {
       return RejoinCheck.isRedundant(admin, nodeId);
     }
+  }
+
+  private Admin createAdmin(Stream<Server> bootstrapServers) {
+    String address =
+        bootstrapServers.map(peer -> peer.endpoint().toString()).collect(Collectors.joining(","));
+    return new ClientSettings(
+            address, PeerSecurity.createClientProperties(node.cluster().credentials()))
+        .createAdmin();
   }
 
   private Stream<Server> streamPeers() {

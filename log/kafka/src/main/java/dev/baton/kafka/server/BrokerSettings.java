@@ -68,7 +68,7 @@ final class BrokerSettings {
     return properties;
   }
 
-  private static List<Server> listVoters(LogServerSettings settings) {
+  static List<Server> listVoters(LogServerSettings settings) {
     Map<String, Server> firstByZone = new LinkedHashMap<>();
     settings.servers().forEach(server -> firstByZone.putIfAbsent(server.zone(), server));
     return firstByZone.values().stream().limit(3).toList();

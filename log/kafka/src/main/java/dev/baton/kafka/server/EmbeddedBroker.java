@@ -41,7 +41,7 @@ public final class EmbeddedBroker implements Service {
   private final BrokerLauncher launcher;
   private final SlowDiskDetector slowDisk =
       new SlowDiskDetector(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-  private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
+  private final List<Service> tasks = new CopyOnWriteArrayList<>();
 
   /** Whether the broker has been in sync since its last start. */
   private volatile boolean hasCaughtUp;
@@ -81,12 +81,15 @@ public final class EmbeddedBroker implements Service {
     node.health().addConditionSource(broker::listConditions);
     broker.launcher.startKafka();
     broker.startTasks();
+    broker.tasks.add(
+        new LeaderMover(
+            settings, node, broker.launcher::findTopic, broker.launcher::createLocalAdmin));
     return broker;
   }
 
   @Override
   public void close() {
-    tasks.forEach(PeriodicTask::close);
+    tasks.forEach(Service::close);
     launcher.stopPermanently();
   }
 

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final Map<Link, Long> lastArrivalsMs = new HashMap<>();
+  private final Map<Link, Long> stallEndsMs = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final List<Impairment> impairments = new ArrayList<>();
   private double faultRate;
@@ -73,6 +74,22 @@ public final class SimulatedNetwork {
    */
   public void stallLink(String source, String target, long durationMs) {
     lastArrivalsMs.merge(new Link(source, target), simulation.nowMs() + durationMs, Math::max);
+    if (durationMs > 0) {
+      stallEndsMs.merge(new Link(source, target), simulation.nowMs() + durationMs, Math::max);
+    }
+  }
+
+  public boolean hasStalledAnyLink() {
+    return !stallEndsMs.isEmpty();
+  }
+
+  /** Returns a count that rises while {@link #stallLink} delays either direction. */
+  public long countRetransmissions(String source, String target) {
+    return Math.min(
+        simulation.nowMs(),
+        Math.max(
+            stallEndsMs.getOrDefault(new Link(source, target), 0L),
+            stallEndsMs.getOrDefault(new Link(target, source), 0L)));
   }
 
   public void addImpairment(Impairment impairment) {

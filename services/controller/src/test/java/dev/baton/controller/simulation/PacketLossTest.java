@@ -1,6 +1,5 @@
 package dev.baton.controller.simulation;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
 import dev.baton.writer.simulation.SimulatedCluster;
@@ -18,7 +17,6 @@ class PacketLossTest {
   private static final long PACKET_INTERVAL_MS = 5;
 
   @Test
-  @ExpectedFailure(bug = "history-1", message = "AckWithinFiveSeconds")
   void busyZonesKeepTheBoundsWhileTheThirdLosesPackets() {
     for (int seed = 0; seed < 100; seed++) {
       Simulation simulation = new Simulation(seed);

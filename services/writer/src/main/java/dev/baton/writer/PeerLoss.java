@@ -1,0 +1,69 @@
+package dev.baton.writer;
+
+import dev.baton.common.Feature;
+import dev.baton.node.LossProbe;
+import dev.baton.node.NodeCalls;
+import dev.baton.node.NodeContext;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Attributes heavy packet loss to this node, to a peer, or only to the link between them. Confined
+ * to the loop.
+ */
+final class PeerLoss {
+  private final SupervisorContext host;
+  private final LossProbe probe;
+  private List<String> lossyNodes = List.of();
+  private boolean isThisNodeLossy;
+  private boolean hasLossyLink;
+
+  PeerLoss(SupervisorContext host, NodeContext node) {
+    this.host = host;
+    this.probe =
+        new LossProbe(
+            new NodeCalls(node.cluster().rpc(), host.nodes()),
+            node.rpc(),
+            host.loop()::monotonicMs);
+    node.health().addConditionSource(probe::listConditions);
+  }
+
+  void pingPeers(Set<String> nodeNames) {
+    if (!host.features().isEnabled(Feature.LOSS_PROBES)) {
+      return;
+    }
+    probe.pingPeers(nodeNames);
+    List<String> lossyPeers = probe.listLossyPeers();
+    lossyNodes = lossyPeers.stream().filter(this::isReportedFromAnotherZone).toList();
+    isThisNodeLossy = lossyPeers.stream().map(host::getZone).distinct().count() > 1;
+    hasLossyLink =
+        !lossyPeers.isEmpty()
+            || nodeNames.stream()
+                .anyMatch(name -> !probe.findReport(name).orElse(List.of()).isEmpty());
+  }
+
+  /** Returns whether both this node and one of another zone lose packets to {@code nodeName}. */
+  boolean isNodeLossy(String nodeName) {
+    return lossyNodes.contains(nodeName);
+  }
+
+  /** Returns whether this node loses packets to two zones. */
+  boolean isThisNodeLossy() {
+    return isThisNodeLossy;
+  }
+
+  boolean hasLossyPeer() {
+    return !probe.listLossyPeers().isEmpty();
+  }
+
+  /** Returns whether any link of this node or of a peer loses packets. */
+  boolean hasLossyLink() {
+    return hasLossyLink;
+  }
+
+  private boolean isReportedFromAnotherZone(String nodeName) {
+    String ownZone = host.getZone(host.nodeName());
+    return probe.listReporters(nodeName).stream()
+        .anyMatch(reporter -> !host.getZone(reporter).equals(ownZone));
+  }
+}
