@@ -60,6 +60,7 @@ class AlertEvaluationTest {
   @Test
   void mergesPercentilesAcrossPartitionsAndSnapshots() {
     putTrigger("{\"op\": \"P50\", \"column\": \"duration_ms\"}", ">", 500, 600);
+    simulation.advanceTime(605_000);
     cluster.sendEvents(0, Collections.nCopies(30, new Request("api", 200, 10, 1)));
     cluster.sendEvents(1, Collections.nCopies(20, new Request("api", 200, 1000, 1)));
     simulation.advanceTime(45_000);
@@ -200,6 +201,7 @@ class AlertEvaluationTest {
         """
             .formatted("9".repeat(300), RECIPIENTS, "[".repeat(992) + "]".repeat(992)));
     cluster.waitUntilActive("rule");
+    simulation.advanceTime(905_000);
     cluster.sendEvents(0, List.of(new Request("api", 200, Double.MAX_VALUE, 2)));
     simulation.advanceTime(45_000);
     SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);

@@ -59,7 +59,7 @@ class GroupedTriggerTest {
   @ValueSource(strings = {"[]", "[\"duration_ms\"]"})
   void ratioIsWeightedAndHasNoValueWithoutEvents(String breakdowns) {
     putTrigger(ERROR_RATE + ", \"breakdowns\": " + breakdowns, 0.1);
-    simulation.advanceTime(5_000);
+    simulation.advanceTime(605_000);
     cluster.sendEvents(0, List.of(new Request("api", 200, 10, 15), Request.ofStatus(500)));
     simulation.advanceTime(5_000);
     assertThat(cluster.received).isEmpty();
@@ -82,6 +82,7 @@ class GroupedTriggerTest {
           {"op": "COUNT", "name": "errors", "filters": [{"column": "status", "op": "matches", "value": "^5"}]}]\
         """,
         0.3);
+    simulation.advanceTime(605_000);
     SplittableRandom random = new SplittableRandom(seed);
     List<Request> requests =
         Stream.generate(() ->

@@ -33,7 +33,7 @@ class PartialWindowTest extends SingleRuleFixture {
   void editedFilterKeepsTheAlertAcrossARestart(String calculation) {
     String query = "\"time_range\": 100, \"calculations\": [" + calculation + "]";
     putTrigger(formatTrigger(query, ">", 100));
-    sendTraffic(30);
+    sendTraffic(130);
     putTrigger(formatTrigger(query + ", " + FILTER, ">", 100));
     simulation.advanceTime(45_000);
     startNodes();

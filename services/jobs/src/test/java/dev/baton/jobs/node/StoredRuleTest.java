@@ -46,6 +46,7 @@ class StoredRuleTest {
         """
             .formatted(texts.getFirst().repeat(2_000), texts.getLast(), number));
     cluster.waitUntilActive("slo");
+    simulation.advanceTime(12_000);
     cluster.sendEvents(0, 1, 200);
     simulation.advanceTime(40_000);
     SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);

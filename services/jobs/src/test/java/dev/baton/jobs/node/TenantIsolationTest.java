@@ -118,6 +118,7 @@ class TenantIsolationTest {
               ">",
               0));
     }
+    simulation.advanceTime(22_000);
     List<Request> requests =
         IntStream.range(0, 512)
             .mapToObj(index -> new Request("api", 200, Math.scalb(1.0, index % 128 - 54), 1))

@@ -302,14 +302,22 @@ class CustomerConsoleIT {
     browser.typeText("[name=formulas]", "$errors / $total");
     browser.typeText("#rule-dialog [name=breakdowns]", "route");
     browser.typeText("#threshold", "0.4");
+    // A ratio fires only on a whole window.
+    browser.typeText("#rule-dialog [name=time_range]", "10");
     browser.clickElement("#save-rule");
     browser.waitForText("#triggers .badge.warning", "no data");
-    sendEvents(
-        "api",
-        List.of(
-            Map.of("route", "/about", "status", 200),
-            Map.of("route", "/cart", "status", 200),
-            Map.of("route", "/cart", "status", 503)));
+    Conditions.waitUntil(
+        "the trigger fires",
+        Duration.ofMinutes(2),
+        () -> {
+          sendEvents(
+              "api",
+              List.of(
+                  Map.of("route", "/about", "status", 200),
+                  Map.of("route", "/cart", "status", 200),
+                  Map.of("route", "/cart", "status", 503)));
+          return browser.countElements("#triggers .badge.bad") > 0;
+        });
     browser.waitForText("#triggers", "Firing for route = /cart");
     browser.checkLayouts("grouped-trigger");
   }
