@@ -17,3 +17,6 @@ kept firing after a pause, although it sent again. Such a group again has no val
 `SUM < N` on a column that no event has now fires.
 
 **Test.** `SilenceTest`.
+
+**Second fix (senders-1).** Undoing that reopened the false resolution for groups, as a model testing senders found. Both bugs came from treating two kinds of
+group alike. Only a group that has had a value is now remembered, and its missing sum is 0; one that never had a value never fires. `SilenceTest` has both.

@@ -7,11 +7,12 @@ events, and job time stayed two days ahead.
 
 **Fix.** `JobClock` limits what a tick claims; the fold is unchanged. A jump needs a majority of the controllers, which are in three zones, and
 also the job node or the writer. A jump that the node's monotonic clock contradicts counts only after an hour, and `baton status` reports it
-meanwhile. Restarting the job nodes accepts it at once. Neither half suffices: the monotonic check misses a node that starts with a wrong clock,
+meanwhile. Restarting all job nodes together accepts it at once. Neither half suffices: the monotonic check misses a node that starts with a wrong clock,
 and the majority misses a time source that all hosts share. A majority of job nodes was rejected, because a cluster may have only one.
 
 **No fix is possible** if most zones' clocks are ahead for over an hour, or while all job nodes restart: that looks exactly like elapsed time.
-One job node that restarts meanwhile accepts the jump too, which is the operator's command for it.
+At first, one job node that restarted meanwhile accepted the jump too. A node that starts over a minute ahead of job time now watches for 3 s
+whether others tick, and then adopts their time. That delays the recovery from an outage of all job nodes by 3 s.
 
 **Cost.** One call to each controller every 10 s, from feature level 4. A starting job node waits for that sample, up to 2 s if a controller
 hangs. After a host's suspension, notifications have early times for up to an hour.

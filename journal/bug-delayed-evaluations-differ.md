@@ -17,6 +17,11 @@ simplifying costly rules must take effect at once.
 that advances job time by more than both the append time and its node's monotonic clock. The first version compared only append times. A model reviewing it saw that
 a tick whose append is delayed then makes the next one look like a jump, which postponed alerts for a whole window.
 
-**Cost.** Version 4 of the job state. An edit that changes the window or the counts skips the evaluations that were overdue. Of several edits during one outage, only the last is known.
+**Cost.** Version 4 of the job state. Of several edits during one outage, only the last is known.
+
+**Other edits (jobs-13, senders-2).** An edit of the window, the counts, `frequency` or `disabled` still skipped the overdue evaluations; a model testing
+senders found the last two. Such an edit now waits in the job state (`PendingEdit`) until the previous revision has evaluated up to the time of the edit.
+Holding it in the coordinator would have delayed the group's other rules, and let the previous revision judge the time after the edit. The wait ends after 10
+minutes, or 1 for costly rules, with the warning `evaluations_skipped`. New counts start only when it ends.
 
 **Test.** `DelayedEvaluationTest`.

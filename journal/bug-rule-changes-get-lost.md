@@ -11,6 +11,9 @@
 | A rule survived its dataset's deletion. | Two nodes' clocks were compared. | The rule names the deletion that preceded it. | `RuleApiTest` |
 | An edit was refused far below a limit. | Each of 32 groups had a 32nd of it, and an edit cannot move a rule. | Edits, and new rules that are not small, are checked against the total. | `RuleApiTest` |
 
-**Cost.** Creating a rule takes one more read of the metadata, and a costly one reads all of the environment's rules. Concurrent edits, and small
-new rules, can take an environment somewhat past a limit. The JSON of one group is still limited to 100 KiB, so that it fits a transaction; the
+**Cost.** Creating a rule takes one more read of the metadata, and a costly one reads all of the environment's rules. The JSON of one group is still limited to 100 KiB, so that it fits a transaction; the
 error then advises a new rule.
+
+**The total was not atomic (jobs-18).** Concurrent edits each saw the old total, and small new rules saw only their group. The first change that takes a group
+past its share now creates a guard entry, which every later change that raises a cost rewrites after it has checked the total. Checking all groups' versions in
+every change would have made concurrent creations conflict in all environments. `RuleStoreTest` failed before.

@@ -90,10 +90,12 @@ function listWarnings({ not_found, warnings = [] }) {
 }
 
 /** The state `ok` means only that no alert fires, so any other badge replaces it. */
-function createStateBadges({ state, budget_remaining }, hasWarnings) {
+function createStateBadges({ state, budget_remaining, not_found, warnings = [] }, hasWarnings) {
+  const concernsFields = not_found || warnings.some(({ code }) => code === "type_mismatch");
+  const advice = concernsFields ? "check its fields" : "see its warnings";
   const badges = [
     ...(budget_remaining <= 0 ? [createBadge("budget exhausted", "bad")] : []),
-    ...(hasWarnings ? [createBadge("check its fields", "warning")] : []),
+    ...(hasWarnings ? [createBadge(advice, "warning")] : []),
   ];
   return state === "ok" && badges.length > 0
     ? badges

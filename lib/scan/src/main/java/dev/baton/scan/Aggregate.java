@@ -7,6 +7,7 @@ import dev.baton.common.UnsupportedVersionException;
 import dev.baton.scan.aggregate.CalculationState;
 import dev.baton.scan.aggregate.DerivedMetricException;
 import dev.baton.scan.aggregate.StateEncoding;
+import dev.baton.scan.metric.CellUnits;
 import dev.baton.scan.metric.MetricMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +19,21 @@ import org.jspecify.annotations.Nullable;
 public final class Aggregate {
   private static final byte VERSION = 1;
 
+  /** Has the hash of the unit before the state. */
+  private static final byte VERSION_WITH_UNIT = 2;
+
   private final Calculation calculation;
   private final CalculationState state;
   private @Nullable String refusal;
   private long stateBytes;
 
   public Aggregate(Calculation calculation) {
+    this(calculation, MetricMode.STORED_VALUES);
+  }
+
+  public Aggregate(Calculation calculation, MetricMode mode) {
     this.calculation = calculation;
-    this.state =
-        new CalculationState(
-            List.of(calculation), MetricMode.STORED_VALUES, bytes -> stateBytes += bytes);
+    this.state = new CalculationState(List.of(calculation), mode, bytes -> stateBytes += bytes);
     state.reserveCells(1);
   }
 
@@ -78,7 +84,11 @@ public final class Aggregate {
    */
   public byte[] toBytes() {
     return StateEncoding.encodeState(output -> {
-      output.write(VERSION);
+      int unitHash = state.units().getHash(0);
+      output.write(unitHash == CellUnits.NONE ? VERSION : VERSION_WITH_UNIT);
+      if (unitHash != CellUnits.NONE) {
+        output.writeFixed32NoTag(unitHash);
+      }
       state.writeCell(0, output);
       if (refusal != null) {
         output.writeStringNoTag(refusal);
@@ -92,7 +102,9 @@ public final class Aggregate {
         bytes,
         input -> {
           byte version = input.readRawByte();
-          if (version != VERSION) {
+          if (version == VERSION_WITH_UNIT) {
+            state.units().addHash(0, input.readFixed32());
+          } else if (version != VERSION) {
             throw new UnsupportedVersionException(
                 "the state of " + calculation, "version " + version);
           }
@@ -118,5 +130,10 @@ public final class Aggregate {
   /** Returns why the calculation has no right value for some of the added rows, or null. */
   public @Nullable String getRefusal() {
     return refusal;
+  }
+
+  /** Returns why {@link #getValue} cannot be compared with a threshold, or null if it can. */
+  public @Nullable String findValueProblem() {
+    return refusal != null ? refusal : state.findValueProblem(0);
   }
 }

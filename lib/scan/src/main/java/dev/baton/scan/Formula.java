@@ -11,10 +11,18 @@ public record Formula(String name, String expression) {
   private static final int MAX_EXPRESSION_LENGTH = 500;
 
   /** A parsed expression. Immutable and thread-safe. */
-  @FunctionalInterface
-  public interface Evaluator {
+  public record Evaluator(
+      Function<Function<Calculation, @Nullable Number>, @Nullable Double> value,
+      Function<Function<Calculation, @Nullable Interval>, @Nullable Interval> bounds) {
     /** Returns null if an operand has no value, or after a division by zero. */
-    @Nullable Double evaluate(Function<Calculation, @Nullable Number> results);
+    public @Nullable Double evaluate(Function<Calculation, @Nullable Number> results) {
+      return value.apply(results);
+    }
+
+    /** Returns bounds of the value for any operands within {@code operands}, or null if unknown. */
+    public @Nullable Interval computeBounds(Function<Calculation, @Nullable Interval> operands) {
+      return bounds.apply(operands);
+    }
   }
 
   public Formula {

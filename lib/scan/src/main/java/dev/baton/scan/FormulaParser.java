@@ -70,7 +70,7 @@ final class FormulaParser {
 
   private Evaluator parseFactor() {
     if (skipSymbol("-")) {
-      return applyFunction("SUB", _ -> 0.0, parseFactor());
+      return applyFunction("SUB", parseConstant("0"), parseFactor());
     }
     if (skipSymbol("(")) {
       Evaluator sum = parseSum();
@@ -86,7 +86,8 @@ final class FormulaParser {
 
   private static Evaluator parseConstant(String token) {
     Double constant = keepFinite(Double.parseDouble(token));
-    return _ -> constant;
+    return new Evaluator(
+        _ -> constant, _ -> constant == null ? null : new Interval(constant, constant));
   }
 
   private Evaluator parseCall(String function) {
@@ -110,10 +111,12 @@ final class FormulaParser {
                 name.equals(calculation.name()) && calculation.op() != CalculationOperator.HEATMAP)
             .findFirst()
             .orElseThrow(() -> createError("no numeric calculation has the name \"" + name + "\""));
-    return results -> {
-      Number result = results.apply(operand);
-      return result == null ? null : keepFinite(result.doubleValue());
-    };
+    return new Evaluator(
+        results -> {
+          Number result = results.apply(operand);
+          return result == null ? null : keepFinite(result.doubleValue());
+        },
+        operands -> operands.apply(operand));
   }
 
   private Evaluator applyFunction(String function, Evaluator left, Evaluator right) {
@@ -121,12 +124,14 @@ final class FormulaParser {
       case "ADD", "SUM" -> combineOperands(left, right, (first, second) -> first + second);
       case "SUB" -> combineOperands(left, right, (first, second) -> first - second);
       case "MUL" -> combineOperands(left, right, (first, second) -> first * second);
-      case "DIV" -> combineOperands(left, right, (first, second) -> first / second);
+      case "DIV" -> combineOperands(left, toDivisor(right), (first, second) -> first / second);
       case "COALESCE" ->
-          results -> {
-            Double first = left.evaluate(results);
-            return first != null ? first : right.evaluate(results);
-          };
+          new Evaluator(
+              results -> {
+                Double first = left.evaluate(results);
+                return first != null ? first : right.evaluate(results);
+              },
+              left.bounds());
       default ->
           throw createError(
               "function "
@@ -137,13 +142,27 @@ final class FormulaParser {
 
   private static Evaluator combineOperands(
       Evaluator left, Evaluator right, DoubleBinaryOperator operator) {
-    return results -> {
-      Double first = left.evaluate(results);
-      Double second = right.evaluate(results);
-      return first == null || second == null
-          ? null
-          : keepFinite(operator.applyAsDouble(first, second));
-    };
+    return new Evaluator(
+        results -> {
+          Double first = left.evaluate(results);
+          Double second = right.evaluate(results);
+          return first == null || second == null
+              ? null
+              : keepFinite(operator.applyAsDouble(first, second));
+        },
+        operands ->
+            Interval.combineBounds(
+                left.computeBounds(operands), right.computeBounds(operands), operator));
+  }
+
+  /** A quotient has no bounds if its divisor may be zero. */
+  private static Evaluator toDivisor(Evaluator operand) {
+    return new Evaluator(
+        operand.value(),
+        operands -> {
+          Interval bounds = operand.computeBounds(operands);
+          return bounds == null || bounds.containsZero() ? null : bounds;
+        });
   }
 
   private static @Nullable Double keepFinite(double value) {

@@ -87,9 +87,9 @@ final class AggregateTest {
     Aggregate count = new Aggregate(Calculation.COUNT);
     count.mergeBytes(new byte[] {1, 42});
     assertThat(count.getValue()).isEqualTo(42L);
-    assertThatThrownBy(() -> count.mergeBytes(new byte[] {2, 42}))
+    assertThatThrownBy(() -> count.mergeBytes(new byte[] {3, 42}))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
     assertThatThrownBy(() -> count.mergeBytes(new byte[] {1}))
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining("truncated");

@@ -12,6 +12,7 @@ import dev.baton.scan.ColumnValues;
 import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.Warning;
+import dev.baton.scan.metric.CellUnits;
 import dev.baton.scan.metric.CounterFormat;
 import dev.baton.scan.metric.CumulativeSeries;
 import dev.baton.scan.metric.HistogramFormat;
@@ -42,6 +43,7 @@ public final class CalculationState {
   private final @Nullable CumulativeSeries<?> series;
   private final MetricMode mode;
   private final MetricWarnings warnings;
+  private final CellUnits units;
 
   /** Empty unless the mode is {@link MetricMode#SERIES} and the calculation is {@code SUM}. */
   private final LastValues levels;
@@ -71,6 +73,7 @@ public final class CalculationState {
     this.mode = mode;
     this.warnings = new MetricWarnings(field);
     this.levels = new LastValues(memory);
+    this.units = new CellUnits(memory);
     this.memory = memory;
     this.filters = filters;
     this.accumulator =
@@ -235,6 +238,24 @@ public final class CalculationState {
     accumulator.trimState(cell);
   }
 
+  public CellUnits units() {
+    return units;
+  }
+
+  /** Returns why a rule cannot compare the result of {@code cell} with a threshold, or null. */
+  public @Nullable String findValueProblem(int cell) {
+    Calculation calculation = calculations.getFirst();
+    if (units.isMixed(cell)) {
+      return calculation
+          + " has points in several units, so it neither fires nor resolves; filter or break down by metric.unit";
+    }
+    return accumulator instanceof DistributionAccumulator distributions
+            && distributions.getDistribution(cell).isTrimmedAt(calculation.op().permille())
+        ? calculation
+            + " lies among more orders of magnitude than a bucket holds, so it neither fires nor resolves; filter out the extreme values"
+        : null;
+  }
+
   private @Nullable CumulativeSeries<?> createSeries(MetricField field) {
     return switch (accumulator) {
       case SumAccumulator sums ->
@@ -292,6 +313,8 @@ public final class CalculationState {
     }
     if (mode == MetricMode.UNITLESS_VALUES || mode == MetricMode.SERIES) {
       addUnits(field, kind, points);
+    } else if (mode == MetricMode.VALUES_WITH_UNITS) {
+      units.addRows(field, points.block(), points.rows(), points.cells());
     }
     if (calculations.stream()
         .allMatch(calculation -> kind.getTreatment(calculation.op()) == Treatment.DIRECT)) {

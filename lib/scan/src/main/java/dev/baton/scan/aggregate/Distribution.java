@@ -69,6 +69,15 @@ final class Distribution implements SampleLists.SampleConsumer {
     return null;
   }
 
+  /** Returns whether {@link #trimHistogram} may have changed that percentile. */
+  boolean isTrimmedAt(int permille) {
+    if (histogram == null || !histogram.mayBeTrimmed()) {
+      return false;
+    }
+    Double value = getPercentile(permille);
+    return value != null && histogram.isTrimmedAt(value);
+  }
+
   List<HeatmapBucket> getHeatmap() {
     List<HeatmapBucket> buckets = new ArrayList<>();
     for (Sample sample : listSamples()) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Weights in logarithmic bins, as in DDSketch. A double's sign and exponent select a page, and the
@@ -29,6 +30,9 @@ final class LogHistogram {
   private static final int MAX_TRIMMED_BYTES = 14 << 10;
 
   private static final int MAX_TRIMMED_PAGE_COUNT = 128;
+
+  /** So many pages fit even with the longest varints. */
+  private static final int MIN_RETAINED_PAGE_COUNT = MAX_TRIMMED_BYTES / (2 + 10 * PAGE_LENGTH);
 
   /** The middle of the magnitudes that telemetry has. */
   private static final int CENTER_PAGE = getPageNumber(1024);
@@ -80,11 +84,12 @@ final class LogHistogram {
   /**
    * Keeps as many pages as the limits allow, those nearest to {@link #CENTER_PAGE} first. The
    * weight of the others moves outward, to zero or to the largest magnitude, so each retained value
-   * keeps its rank. Idempotent, and independent of the order of {@link #slots}.
+   * keeps its rank. The bin that it takes there is its page's distance from the center, for {@link
+   * #isTrimmedAt}. Idempotent, and independent of the order of {@link #slots}.
    */
   void trimPages() {
-    if (pageCount * (2 + 10 * PAGE_LENGTH) <= MAX_TRIMMED_BYTES) {
-      return; // Even the longest varints fit.
+    if (!mayBeTrimmed()) {
+      return;
     }
     List<Integer> numbers =
         Arrays.stream(slots)
@@ -92,8 +97,7 @@ final class LogHistogram {
             .filter(number -> number > 0 && (number & ~SIGN_MASK) != OVERFLOW_PAGE)
             .boxed()
             .sorted(
-                Comparator.<Integer>comparingInt(
-                        number -> Math.abs((number & ~SIGN_MASK) - CENTER_PAGE))
+                Comparator.comparingInt(LogHistogram::computeDistance)
                     .thenComparingInt(number -> number))
             .toList();
     int retainedCount = 0;
@@ -109,6 +113,25 @@ final class LogHistogram {
       }
       retainedCount++;
     }
+  }
+
+  boolean mayBeTrimmed() {
+    return pageCount > MIN_RETAINED_PAGE_COUNT;
+  }
+
+  /**
+   * Returns whether a page between the center and the magnitude of {@code value} may be trimmed.
+   */
+  boolean isTrimmedAt(double value) {
+    int number = getPageNumber(Math.abs(value));
+    int binCount = Math.min(computeDistance(number) + 1, PAGE_LENGTH);
+    return (number < CENTER_PAGE
+            ? IntStream.of(0)
+            : IntStream.of(OVERFLOW_PAGE, SIGN_MASK | OVERFLOW_PAGE))
+        .map(this::findSlot)
+        .anyMatch(slot ->
+            slots[slot] != 0
+                && Arrays.stream(pages[slot], 1, binCount).anyMatch(weight -> weight != 0));
   }
 
   void writeState(CodedOutputStream output) throws IOException {
@@ -136,12 +159,15 @@ final class LogHistogram {
     return (int) (Double.doubleToRawLongBits(value) >>> PAGE_SHIFT);
   }
 
+  private static int computeDistance(int pageNumber) {
+    return Math.abs((pageNumber & ~SIGN_MASK) - CENTER_PAGE);
+  }
+
   private void collapsePages(List<Integer> numbers) {
     for (int number : numbers) {
-      double overflow = number < SIGN_MASK ? Double.MAX_VALUE : -Double.MAX_VALUE;
-      addValue(
-          (number & ~SIGN_MASK) < CENTER_PAGE ? 0 : overflow,
-          Arrays.stream(getOrCreatePage(number)).sum());
+      int target = (number & ~SIGN_MASK) < CENTER_PAGE ? 0 : (number & SIGN_MASK) | OVERFLOW_PAGE;
+      long weight = Arrays.stream(getOrCreatePage(number)).sum();
+      getOrCreatePage(target)[Math.min(computeDistance(number), PAGE_LENGTH - 1)] += weight;
     }
     // Clearing a slot breaks probe sequences, so all slots are found first.
     for (int slot : numbers.stream().mapToInt(this::findSlot).toArray()) {

@@ -143,12 +143,16 @@ public final class MetricField {
 
   /** Returns the units of these points' values. A count has none. */
   public List<String> listUnits(Block block, RowSelection rows) {
-    return suffix.equals(".count") || suffix.equals(".zero_count")
+    return isCount()
         ? List.of()
         : Arrays.stream(new PointFields(block, rows).readTexts(UNIT))
             .filter(Objects::nonNull)
             .distinct()
             .toList();
+  }
+
+  boolean isCount() {
+    return suffix.equals(".count") || suffix.equals(".zero_count");
   }
 
   private static long hashName(String field) {

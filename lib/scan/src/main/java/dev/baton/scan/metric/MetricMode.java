@@ -4,6 +4,8 @@ package dev.baton.scan.metric;
 public enum MetricMode {
   /** Aggregates stored values, and stops at a point whose value must be derived. */
   STORED_VALUES,
+  /** Also records the unit of each cell, for rules. Needs {@code Feature.ALERT_HISTORY}. */
+  VALUES_WITH_UNITS,
   /** Also stops at a point with a unit, which only {@link #SERIES} compares. */
   UNITLESS_VALUES,
   /** Derives increases and buckets, in the state encoding of feature level 2. */

@@ -221,6 +221,9 @@ public final class RuleResource {
     if (detail != null && detail.gapSecond() != null) {
       view.put("last_gap_at", Instant.ofEpochSecond(detail.gapSecond()).toString());
     }
+    if (detail != null && detail.warnings() != null) {
+      detail.warnings().forEach(warning -> view.withArray("warnings").addPOJO(warning));
+    }
     switch (status.rule().spec()) {
       case TriggerSpec trigger -> {
         view.put("matched_count", status.eventCount()).put("triggered", status.isTriggered(0));

@@ -14,7 +14,10 @@ import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.RuleSpec;
+import dev.baton.metadata.Change;
+import dev.baton.metadata.CommitPlan;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
@@ -25,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
@@ -41,6 +45,14 @@ public final class RuleStore {
   private static final int MAX_GROUP_BYTES = 100 << 10;
 
   private static final int MAX_SMALL_LISTING_BYTES = 128 << 10;
+
+  /**
+   * By environment ID. Until its entry exists, each group stays within its share of the limits.
+   * From then on, each change that raises a cost checks the total and rewrites the entry, which
+   * serializes them. Needs {@code Feature.RULE_ORDER}.
+   */
+  private static final Table<Boolean> TOTAL_GUARDS =
+      new Table<>("rule-total-guards", Boolean.class, 16);
 
   private static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
 
@@ -153,6 +165,11 @@ public final class RuleStore {
     @Nullable Rule apply(Optional<Rule> current, long revision);
   }
 
+  /** The change must be repeated with the memory to read all groups. */
+  private static final class TotalRequiredException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final class GroupFullException extends InvalidInputException {
     GroupFullException(Environment environment, RuleLimit limit) {
       super(
@@ -166,12 +183,12 @@ public final class RuleStore {
    * two.
    */
   private boolean tryCreateGroup(Environment environment, Rule rule) {
-
     int index = getGroupIndex(rule.id());
     try {
       Futures.awaitResult(
           metadata.commit(
-              List.of(
+              planWithinShare(
+                  environment,
                   RuleGroup.TABLE.put(
                       formatKey(environment, index),
                       createGroup(environment, index, rule.revision(), List.of(rule)),
@@ -189,26 +206,110 @@ public final class RuleStore {
   }
 
   private @Nullable Rule updateRule(Environment environment, String id, RuleUpdate update) {
+    try {
+      return commitUpdate(environment, id, update, false);
+    } catch (TotalRequiredException _) {
+      try (var _ = listings.admitRequest(environment.id())) {
+        return commitUpdate(environment, id, update, true);
+      }
+    }
+  }
+
+  private @Nullable Rule commitUpdate(
+      Environment environment, String id, RuleUpdate update, boolean mayReadAll) {
     int index = getGroupIndex(id);
+    Versioned<RuleGroup> absent =
+        new Versioned<>(createGroup(environment, index, 0, List.of()), Versioned.ABSENT);
     Versioned<RuleGroup> stored =
         Futures.awaitResult(
-            metadata.updateEntry(
-                RuleGroup.TABLE,
-                formatKey(environment, index),
-                group -> {
-                  long revision =
-                      computeNextRevision(environment, group.map(RuleGroup::revision).orElse(0L));
-                  List<Rule> previous = group.map(RuleGroup::rules).orElse(List.of());
-                  List<Rule> rules = new ArrayList<>(previous);
-                  Rule replacement = update.apply(selectRule(rules, id), revision);
-                  rules.removeIf(rule -> rule.id().equals(id));
-                  if (replacement != null) {
-                    rules.add(replacement);
-                    checkGroup(environment, replacement, previous, rules);
-                  }
-                  return createGroup(environment, index, revision, rules);
-                }));
+            metadata.commitPlanned(() ->
+                metadata
+                    .readEntry(RuleGroup.TABLE, formatKey(environment, index))
+                    .thenCompose(entry -> {
+                      Versioned<RuleGroup> previous = entry.orElse(absent);
+                      long revision = computeNextRevision(environment, previous.value().revision());
+                      List<Rule> rules = new ArrayList<>(previous.value().rules());
+                      Rule replacement = update.apply(selectRule(rules, id), revision);
+                      rules.removeIf(rule -> rule.id().equals(id));
+                      if (replacement != null) {
+                        rules.add(replacement);
+                        checkGroup(environment, replacement, previous.value().rules(), rules);
+                      }
+                      RuleGroup next = createGroup(environment, index, revision, rules);
+                      return planChanges(environment, previous, next, mayReadAll)
+                          .thenApply(changes -> new CommitPlan<>(changes, next));
+                    })));
     return selectRule(stored.value().rules(), id).orElse(null);
+  }
+
+  private CompletableFuture<List<Change>> planChanges(
+      Environment environment, Versioned<RuleGroup> previous, RuleGroup next, boolean mayReadAll) {
+    Change put = RuleGroup.TABLE.put(next.key(), next, previous.version());
+    List<Rule> previousRules = previous.value().rules();
+    if (!features.isEnabled(Feature.RULE_ORDER)
+        || RuleLimit.findExceeded(previousRules, next.rules(), Integer.MAX_VALUE).isEmpty()) {
+      return CompletableFuture.completedFuture(List.of(put));
+    }
+    return metadata
+        .readEntry(TOTAL_GUARDS, environment.id())
+        .thenCompose(guard -> {
+          if (guard.isEmpty()
+              && RuleLimit.findExceeded(previousRules, next.rules(), RuleGroup.GROUP_COUNT)
+                  .isEmpty()) {
+            return CompletableFuture.completedFuture(planWithinShare(environment, put));
+          }
+          if (!mayReadAll) {
+            throw new TotalRequiredException();
+          }
+          Change guardPut =
+              TOTAL_GUARDS.put(
+                  environment.id(), true, guard.map(Versioned::version).orElse(Versioned.ABSENT));
+          return checkTotal(environment, previousRules, next)
+              .thenApply(checks ->
+                  // Without the entry, other changes do not rewrite it.
+                  Stream.concat(
+                          Stream.of(put, guardPut),
+                          guard.isEmpty() ? checks.stream() : Stream.empty())
+                      .toList());
+        });
+  }
+
+  private List<Change> planWithinShare(Environment environment, Change put) {
+    return features.isEnabled(Feature.RULE_ORDER)
+        ? List.of(put, TOTAL_GUARDS.check(Table.formatKey(environment.id()), Versioned.ABSENT))
+        : List.of(put);
+  }
+
+  /**
+   * Fails if {@code next} takes the total past a limit. Returns the checks of the other groups'
+   * versions.
+   */
+  private CompletableFuture<List<Change>> checkTotal(
+      Environment environment, List<Rule> previousRules, RuleGroup next) {
+    List<String> keys =
+        IntStream.range(0, RuleGroup.GROUP_COUNT)
+            .filter(index -> index != next.index())
+            .mapToObj(index -> formatKey(environment, index))
+            .toList();
+    return metadata
+        .readEntries(RuleGroup.TABLE, keys)
+        .thenApplyAsync(
+            entries -> {
+              List<Rule> others = listRetainedRules(entries);
+              refuseIfExceeded(
+                  environment,
+                  RuleLimit.findExceeded(
+                      Stream.concat(others.stream(), previousRules.stream()).toList(),
+                      Stream.concat(others.stream(), next.rules().stream()).toList(),
+                      1));
+              return IntStream.range(0, keys.size())
+                  .mapToObj(index ->
+                      RuleGroup.TABLE.check(
+                          keys.get(index),
+                          entries.get(index).map(Versioned::version).orElse(Versioned.ABSENT)))
+                  .toList();
+            },
+            Thread::startVirtualThread);
   }
 
   /** The result exceeds the time of each deletion, even if this node's clock is behind. */
@@ -288,10 +389,15 @@ public final class RuleStore {
   }
 
   private List<Rule> readGroups(Environment environment, IntStream indexes) {
-    return Futures.awaitResult(
+    return listRetainedRules(
+        Futures.awaitResult(
             metadata.readEntries(
-                RuleGroup.TABLE, indexes.mapToObj(index -> formatKey(environment, index)).toList()))
-        .stream()
+                RuleGroup.TABLE,
+                indexes.mapToObj(index -> formatKey(environment, index)).toList())));
+  }
+
+  private List<Rule> listRetainedRules(List<Optional<Versioned<RuleGroup>>> entries) {
+    return entries.stream()
         .flatMap(Optional::stream)
         .flatMap(group -> deletions.listRetainedRules(group.value()).stream())
         .toList();

@@ -14,17 +14,21 @@ final class Delivery {
    */
   final boolean isRefresh;
 
-  final long startMs;
   long nextAttemptMs;
   int attemptCount;
   boolean isFinished;
+  boolean isDropped;
+
+  /** Alertmanager has accepted this resolution once. */
+  boolean awaitsRepeat;
+
   private @Nullable String server;
 
   Delivery(String channel, Notification notification, boolean isRefresh, long startMs) {
     this.channel = channel;
     this.notification = notification;
     this.isRefresh = isRefresh;
-    this.startMs = startMs;
+
     nextAttemptMs = startMs;
   }
 

@@ -25,6 +25,9 @@ final class DeliveryQueue {
   private final Map<String, Delivery> refreshes = new LinkedHashMap<>();
   private final Set<String> busyChannels = new HashSet<>();
 
+  /** By channel, the time before which no resolution is sent. */
+  private final Map<String, Long> minResolutionTimesMs = new HashMap<>();
+
   /** The requests in flight, by target and by server. */
   private final Map<String, Integer> requestCounts = new HashMap<>();
 
@@ -53,6 +56,17 @@ final class DeliveryQueue {
     deliveries = current;
   }
 
+  void delayResolution(String channel, long untilMs) {
+    minResolutionTimesMs.put(channel, untilMs);
+  }
+
+  /** Finishes those resolutions that await their repeat and satisfy {@code isObsolete}. */
+  void cancelRepeats(Predicate<Notification> isObsolete) {
+    for (Delivery delivery : deliveries.values()) {
+      delivery.isFinished |= delivery.awaitsRepeat && isObsolete.test(delivery.notification);
+    }
+  }
+
   void scheduleRefresh(Notification notification, long dueMs) {
     String channel = notification.channel();
     Delivery pending = refreshes.get(channel);
@@ -66,6 +80,7 @@ final class DeliveryQueue {
    * the due refreshes that are no longer current.
    */
   List<Delivery> listDue(long nowMs, Predicate<Notification> isCurrent) {
+    minResolutionTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
     refreshes
         .values()
         .removeIf(refresh ->
@@ -76,6 +91,8 @@ final class DeliveryQueue {
         .filter(delivery ->
             delivery.nextAttemptMs <= nowMs
                 && !delivery.isFinished
+                && !(delivery.notification.status() == Notification.Status.RESOLVED
+                    && minResolutionTimesMs.containsKey(delivery.channel))
                 && !busyChannels.contains(delivery.channel))
         .sorted(
             Comparator.comparing(Delivery::isRepeat)
@@ -112,7 +129,10 @@ final class DeliveryQueue {
   }
 
   boolean isEmpty() {
-    return deliveries.isEmpty() && refreshes.isEmpty() && busyChannels.isEmpty();
+    return deliveries.isEmpty()
+        && refreshes.isEmpty()
+        && busyChannels.isEmpty()
+        && minResolutionTimesMs.isEmpty();
   }
 
   private void addRequests(Delivery delivery, int count) {

@@ -1,19 +1,23 @@
 package dev.baton.jobs.delivery;
 
 import dev.baton.common.Backoff;
+import dev.baton.common.ConflictException;
 import dev.baton.common.EventLoop;
 import dev.baton.common.InvalidInputException;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.JobRecord;
+import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -29,7 +33,16 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final Backoff BACKOFF = new Backoff(500, 30_000);
-  private static final long MAX_RETRY_DURATION_MS = Duration.ofDays(1).toMillis();
+
+  /** Applies only to a recipient that its rule no longer has. */
+  private static final long MAX_RETRY_SECONDS = Duration.ofDays(1).toSeconds();
+
+  /** For how long a refused notification may delay the later ones of its channel. */
+  private static final long MAX_REFUSAL_SECONDS = 300;
+
+  /** A request that took this long to fail may still be in transit. */
+  private static final long MIN_TIMEOUT_MS = 3_000;
+
   private static final long ALERTMANAGER_REFRESH_INTERVAL_MS = 60_000;
 
   private record QueueCursor(DeliveryQueue queue, Iterator<Delivery> due) {}
@@ -55,9 +68,10 @@ public final class Dispatcher {
 
   /**
    * Starts the attempts that are due, and returns the record that removes the finished deliveries
-   * from the outbox. {@code rules} must be fresh.
+   * from the outbox. {@code state} must be fresh.
    */
-  public Optional<JobRecord> dispatchNotifications(RuleSet rules) {
+  public Optional<JobRecord> dispatchNotifications(JobState state) {
+    RuleSet rules = state.rules();
     long nowMs = loop.monotonicMs();
     rules.outbox().environments().forEach(this::getQueue);
     if (nowMs >= nextRefreshMs) {
@@ -70,30 +84,39 @@ public final class Dispatcher {
     }
     Deque<QueueCursor> cursors = new ArrayDeque<>();
     Map<String, String> finishedIds = new LinkedHashMap<>();
+    List<String> droppedChannels = new ArrayList<>();
     queuesByEnvironment.forEach((environment, queue) -> {
       queue.updateDeliveries(rules.outbox(), environment, nowMs);
+      queue.cancelRepeats(
+          resolution -> rules.outbox().isSuperseded(resolution) || !rules.isCurrent(resolution));
       queue
           .streamFinished()
-          .forEach(delivery ->
-              finishedIds.put(
-                  rules.outbox().getChannel(delivery.notification), delivery.notification.id()));
+          .forEach(delivery -> {
+            String channel = rules.outbox().getChannel(delivery.notification);
+            finishedIds.put(channel, delivery.notification.id());
+            if (delivery.isDropped && state.version() >= 4) {
+              droppedChannels.add(channel);
+            }
+          });
       cursors.add(new QueueCursor(queue, queue.listDue(nowMs, rules::isCurrent).iterator()));
     });
-    startAttempts(cursors);
+    startAttempts(state, cursors);
     queuesByEnvironment.values().removeIf(DeliveryQueue::isEmpty);
     return finishedIds.isEmpty()
         ? Optional.empty()
-        : Optional.of(new JobRecord.Deliveries(finishedIds));
+        : Optional.of(
+            new JobRecord.Deliveries(
+                finishedIds, droppedChannels.isEmpty() ? null : droppedChannels));
   }
 
   /** A quarter of the requests is only for environments that have none in flight. */
-  private void startAttempts(Deque<QueueCursor> cursors) {
+  private void startAttempts(JobState state, Deque<QueueCursor> cursors) {
     while (!cursors.isEmpty() && requestCount < maxRequestCount) {
       QueueCursor cursor = cursors.removeFirst();
       while (cursor.due().hasNext()) {
         Delivery delivery = cursor.due().next();
         if (cursor.queue().tryAcquireRequest(delivery, maxRequestCount * 3 / 4 - requestCount)) {
-          startAttempt(cursor.queue(), delivery);
+          startAttempt(state, cursor.queue(), delivery);
           cursors.addLast(cursor);
           break;
         }
@@ -101,37 +124,65 @@ public final class Dispatcher {
     }
   }
 
-  private void startAttempt(DeliveryQueue queue, Delivery delivery) {
+  private void startAttempt(JobState state, DeliveryQueue queue, Delivery delivery) {
     requestCount++;
     delivery.attemptCount++;
     queuesByEnvironment.putLast(delivery.notification.incident().source().environment(), queue);
+    long startMs = loop.monotonicMs();
     loop.onCompletion(
         sender.sendNotification(delivery.notification),
-        _ -> finishAttempt(queue, delivery, null),
-        failure -> finishAttempt(queue, delivery, failure));
+        _ -> finishAttempt(state, queue, delivery, startMs, null),
+        failure -> finishAttempt(state, queue, delivery, startMs, failure));
   }
 
-  private void finishAttempt(DeliveryQueue queue, Delivery delivery, @Nullable Throwable failure) {
+  private void finishAttempt(
+      JobState state,
+      DeliveryQueue queue,
+      Delivery delivery,
+      long startMs,
+      @Nullable Throwable failure) {
     requestCount--;
     queue.releaseRequest(delivery);
     Notification notification = delivery.notification;
     long nowMs = loop.monotonicMs();
-    delivery.isFinished =
-        failure == null
-            || failure instanceof InvalidInputException
-            || nowMs - delivery.startMs > MAX_RETRY_DURATION_MS;
+    delivery.isDropped = failure != null && isFinal(state, notification, failure);
+    delivery.isFinished = failure == null || delivery.isDropped;
     delivery.nextAttemptMs = nowMs + BACKOFF.computeDelayMs(delivery.attemptCount);
-    if (delivery.isFinished
-        && !delivery.isRefresh
-        && notification.status() == Notification.Status.RESOLVED) {
-      // A delayed request of a former coordinator may still make the alert fire again.
-      scheduleRefresh(notification, nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
+    // Alertmanager applies requests in the order of their arrival, so a late one fires the alert
+    // again.
+    if (notification.recipient().type() == Recipient.Protocol.ALERTMANAGER) {
+      if (notification.status() == Notification.Status.FIRING) {
+        // A success may be that of a relay, after this node's request has timed out.
+        if (nowMs - startMs
+            >= (failure == null
+                ? 1_000L * HttpNotificationSender.REQUEST_TIMEOUT_SECONDS
+                : MIN_TIMEOUT_MS)) {
+          queue.delayResolution(delivery.channel, startMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
+        }
+      } else if (failure == null && !delivery.awaitsRepeat) {
+        // It stays in the outbox until it is repeated, so that a successor repeats it too.
+        delivery.awaitsRepeat = true;
+        delivery.isFinished = false;
+        delivery.nextAttemptMs = nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS;
+      }
     }
     String outcome = failure == null ? "delivered" : delivery.isFinished ? "dropped" : "retried";
     meters.counter("baton.jobs.notifications", "outcome", outcome).increment();
     if (failure != null && delivery.isFinished) {
       LOG.warn("Dropped notification {}: {}", notification.id(), failure.getMessage());
     }
+  }
+
+  private static boolean isFinal(JobState state, Notification notification, Throwable failure) {
+    if (failure instanceof InvalidInputException) {
+      return true;
+    }
+    long ageSeconds = state.getNowSecond() - notification.second();
+    boolean isRemoved = !state.rules().hasRecipient(notification);
+    return failure instanceof ConflictException
+        ? ageSeconds > MAX_REFUSAL_SECONDS
+            && (isRemoved || state.rules().outbox().isSuperseded(notification))
+        : ageSeconds > MAX_RETRY_SECONDS && isRemoved;
   }
 
   private void scheduleRefresh(Notification notification, long dueMs) {

@@ -2,6 +2,7 @@ package dev.baton.jobs.delivery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.baton.common.ConflictException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Service;
 import dev.baton.common.UnavailableException;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
@@ -32,7 +34,10 @@ import org.apache.hc.core5.net.URIAuthority;
  */
 public final class HttpNotificationSender implements NotificationSender, Service {
   private static final int CONNECT_TIMEOUT_SECONDS = 4;
-  private static final int REQUEST_TIMEOUT_SECONDS = 10;
+  static final int REQUEST_TIMEOUT_SECONDS = 10;
+
+  /** These concern the URL or its credentials, which the recipient's owner can repair. */
+  private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 404, 405, 407, 421);
 
   private final CloseableHttpClient client;
 
@@ -109,6 +114,9 @@ public final class HttpNotificationSender implements NotificationSender, Service
   private static void checkStatus(int status) {
     if (status >= 300) {
       String message = "the recipient answered with status " + status;
+      if (REFUSAL_STATUSES.contains(status)) {
+        throw new ConflictException(message);
+      }
       throw status >= 500 || status == 408 || status == 429
           ? new UnavailableException(message)
           : new InvalidInputException(message);

@@ -32,6 +32,7 @@ final class Coordinator {
   private final JobRegistrations registrations;
   private final Dispatcher dispatcher;
   private final RuleCopier ruleCopier;
+  private final IncidentCopier incidentCopier;
   private final RepeatedStep dispatchStep;
   private final RepeatedStep snapshotStep;
   private final RepeatedStep publishStep;
@@ -48,6 +49,7 @@ final class Coordinator {
     dispatcher =
         new Dispatcher(loop, context.sender(), context.limits().requestCount(), context.meters());
     ruleCopier = new RuleCopier(context, follower, clock);
+    incidentCopier = new IncidentCopier(context, follower);
     dispatchStep =
         new RepeatedStep(loop, "log delivered notifications", this::dispatchNotifications);
     snapshotStep = new RepeatedStep(loop, "log a snapshot of the job state", this::appendSnapshot);
@@ -56,9 +58,13 @@ final class Coordinator {
 
   void runDueSteps() {
     if (!context.isOwner(context.systemPartition())) {
+      incidentCopier.invalidateCache();
       return;
     }
     ruleCopier.runDueSteps();
+    if (follower.state().version() >= 4) {
+      incidentCopier.runDueSteps();
+    }
     // A node that was paused or cut off must not repeat what its successor has since resolved.
     if (context.loop().monotonicMs() - follower.freshAsOfMs() <= MAX_DISPATCH_STALENESS_MS) {
       dispatchStep.runIfDue(0);
@@ -82,7 +88,7 @@ final class Coordinator {
 
   private CompletableFuture<?> dispatchNotifications() {
     return dispatcher
-        .dispatchNotifications(follower.state().rules())
+        .dispatchNotifications(follower.state())
         .map(record -> context.appendRecord(record, follower))
         .orElse(CompletableFuture.completedFuture(null));
   }

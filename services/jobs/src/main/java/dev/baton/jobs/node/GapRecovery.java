@@ -8,6 +8,7 @@ import dev.baton.node.JobStateSequences;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,14 +114,26 @@ final class GapRecovery {
     LOG.warn(
         "The system partition has a gap; logging {}",
         survivingState == null ? "an empty job state" : "this node's job state");
-    byte[] state =
-        survivingState == null ? JobCodec.encodeSnapshot(createEmptyState()) : survivingState;
-    context.appendRecord(new JobRecord.Snapshot(gapEnd.orElseThrow(), state), follower);
+    CompletableFuture<byte[]> state =
+        survivingState == null
+            ? createEmptyState().thenApply(JobCodec::encodeSnapshot)
+            : CompletableFuture.completedFuture(survivingState);
+    context
+        .loop()
+        .onCompletion(
+            state,
+            bytes ->
+                context.appendRecord(new JobRecord.Snapshot(gapEnd.orElseThrow(), bytes), follower),
+            failure ->
+                LOG.warn("Cannot read the open incidents; retrying: {}", failure.toString()));
   }
 
-  private JobState.Snapshot createEmptyState() {
+  /** An incident whose condition still holds begins again, so resolving all of them hides none. */
+  private CompletableFuture<JobState.Snapshot> createEmptyState() {
+    long nowMs = context.loop().wallClockMs();
     return context.features().isEnabled(Feature.ALERT_HISTORY)
-        ? JobState.Snapshot.createAfterLoss(context.loop().wallClockMs())
-        : JobState.Snapshot.EMPTY;
+        ? IncidentCopier.readResolutions(context.metadata(), nowMs / 1000)
+            .thenApply(resolutions -> JobState.Snapshot.createAfterLoss(nowMs, resolutions))
+        : CompletableFuture.completedFuture(JobState.Snapshot.EMPTY);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how far this node's ticks may make job time jump, which expires counts and cannot be
@@ -23,11 +24,23 @@ final class JobClock {
 
   private static final long MIN_REPORTED_JUMP_MS = 60_000;
 
+  /**
+   * For how long a starting node whose clocks are far ahead of job time watches for other ticks.
+   */
+  private static final long PEER_TIMEOUT_MS = 3_000;
+
+  /** Exceeds what the delayed last tick of a stopped node adds. */
+  private static final long MIN_PEER_ADVANCE_MS = 1_000;
+
+  private record Observation(long monotonicMs, long jobTimeMs) {}
+
   private final JobContext context;
   private final EventLoop loop;
   private final RepeatedStep sampleStep;
   private final OffsetHistory ownOffsets = new OffsetHistory();
   private final OffsetHistory majorityOffsets = new OffsetHistory();
+  private @Nullable Observation firstObservation;
+  private boolean canTick;
 
   JobClock(JobContext context) {
     this.context = context;
@@ -35,15 +48,18 @@ final class JobClock {
     sampleStep = new RepeatedStep(loop, "read the controllers' clocks", this::sampleClocks);
   }
 
-  void runDueSteps() {
+  void runDueSteps(StateFollower follower) {
     sampleStep.runIfDue(hasSample() ? SAMPLE_INTERVAL_MS : FIRST_SAMPLE_RETRY_MS);
+    if (!canTick && hasSample() && follower.isRecovered()) {
+      canTick = alignWithPeers(follower);
+    }
   }
 
-  boolean hasSample() {
-    return !ownOffsets.isEmpty();
+  boolean canTick() {
+    return canTick;
   }
 
-  /** Needs {@link #hasSample}. */
+  /** Needs {@link #canTick}. */
   JobRecord.Tick createTick(StateFollower follower, List<Commit> commits) {
     long nowMs = loop.monotonicMs();
     long ownMs = nowMs + ownOffsets.getTrustedOffsetMs();
@@ -67,8 +83,39 @@ final class JobClock {
     return jumpMs < MIN_REPORTED_JUMP_MS
         ? Stream.empty()
         : Stream.of(
-            "the wall clocks jumped %d s ahead of the rules, which follow after an hour and then expire their older counts; correct the clocks, or if they are right, restart the job nodes"
+            "the wall clocks jumped %d s ahead of the rules, which follow after an hour and then expire their older counts; correct the clocks, or if they are right, stop all job nodes and then start them"
                 .formatted(jumpMs / 1000));
+  }
+
+  private boolean hasSample() {
+    return !ownOffsets.isEmpty();
+  }
+
+  /**
+   * A starting node cannot tell a jump from an outage, so it distrusts one that running nodes
+   * distrust. Returns false while it is unknown whether any runs.
+   */
+  private boolean alignWithPeers(StateFollower follower) {
+    long jobOffsetMs = follower.extrapolateTimeMs(0);
+    Observation current =
+        new Observation(loop.monotonicMs(), follower.state().getHorizon().timeMs());
+    if (majorityOffsets.isEmpty()
+        || current.jobTimeMs() == 0
+        || majorityOffsets.getTrustedOffsetMs() - jobOffsetMs < MIN_REPORTED_JUMP_MS) {
+      return true;
+    }
+    if (firstObservation == null) {
+      firstObservation = current;
+    }
+    if (current.jobTimeMs() - firstObservation.jobTimeMs() < MIN_PEER_ADVANCE_MS) {
+      return follower.freshAsOfMs() - firstObservation.monotonicMs() >= PEER_TIMEOUT_MS;
+    }
+    for (OffsetHistory offsets : List.of(ownOffsets, majorityOffsets)) {
+      long latestOffsetMs = offsets.getLatestOffsetMs();
+      offsets.addSample(current.monotonicMs(), jobOffsetMs);
+      offsets.addSample(current.monotonicMs(), latestOffsetMs);
+    }
+    return true;
   }
 
   private CompletableFuture<?> sampleClocks() {

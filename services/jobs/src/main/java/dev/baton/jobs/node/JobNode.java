@@ -10,7 +10,6 @@ import dev.baton.common.UnavailableException;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.state.DeferredRange;
 import dev.baton.jobs.state.JobRecord;
-import dev.baton.jobs.state.JobState;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.jobs.worker.PartitionWorker;
@@ -333,7 +332,7 @@ public final class JobNode implements Service {
         if (context.metadata().areCachesCurrent()) {
           metadataCurrentMs = loop.monotonicMs();
         }
-        clock.runDueSteps();
+        clock.runDueSteps(follower);
         if (follower.isRecovered()) {
           pool.runDueSteps();
           deferredPool.runDueSteps();
@@ -350,11 +349,8 @@ public final class JobNode implements Service {
 
     /** Every node holds the whole state, so each one enforces its own limit. */
     CompletableFuture<?> evictState() {
-      JobState state = follower.state();
       Optional<JobRecord.Eviction> eviction =
-          state.isUpgraded()
-              ? state.rules().getMemory().planEviction(context.limits().stateBytes())
-              : Optional.empty();
+          follower.state().planEviction(context.limits().stateBytes());
       if (eviction.isEmpty()) {
         return CompletableFuture.completedFuture(null);
       }

@@ -88,7 +88,7 @@ final class RuleCopier {
 
   void runDueSteps() {
     reconcileStep.runIfDue(RECONCILE_INTERVAL_MS);
-    if (clock.hasSample()) {
+    if (clock.canTick()) {
       copyStep.runIfDue(0);
     }
     purgeStep.runIfDue(0);

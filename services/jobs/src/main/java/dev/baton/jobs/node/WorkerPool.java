@@ -84,7 +84,7 @@ final class WorkerPool {
 
   private CompletableFuture<?> appendCommits() {
     assignWorkers();
-    if (workers.isEmpty() || !clock.hasSample()) {
+    if (workers.isEmpty() || !clock.canTick()) {
       return CompletableFuture.completedFuture(null);
     }
     if (follower.state().isUpgraded()) {

@@ -30,4 +30,7 @@ sealed interface Aggregation permits SingleAggregation, GroupedAggregation {
 
   /** Returns why some values are missing, in words for the rule's owner. */
   @Nullable String getProblem();
+
+  /** Returns why a value of the group cannot be compared with a threshold, or null if all can. */
+  @Nullable String findValueProblem(String key);
 }

@@ -31,16 +31,26 @@ public record AlertPolicy(
      *
      * @param window the events of the last {@code rangeSeconds}
      * @param period the events of an SLO's time period
+     * @param hadValue whether the group fires, or is known to have had a value
      */
     Optional<Number> findViolation(
-        PartialAggregate window, String groupKey, PartialAggregate period, boolean isFiring);
+        PartialAggregate window, String groupKey, PartialAggregate period, boolean hadValue);
+
+    default boolean hasValue(PartialAggregate window, String groupKey) {
+      return true;
+    }
+
+    /** Returns whether more events can move its value in either direction, as they can a ratio. */
+    default boolean needsWholeWindow() {
+      return false;
+    }
 
     /** Returns whether the alert may change its state although {@code window} lacks events. */
     default boolean isDecided(PartialAggregate window, String groupKey, boolean isFiring) {
       return !isFiring;
     }
 
-    /** Returns whether the alert may fire although {@code window} starts before its counts do. */
+    /** Returns whether release 0.1.0 fires although {@code window} starts before its counts do. */
     default boolean canFireEarly(PartialAggregate window, String groupKey) {
       return true;
     }

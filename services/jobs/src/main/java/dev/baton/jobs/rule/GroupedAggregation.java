@@ -8,11 +8,13 @@ import dev.baton.scan.RowSelection;
 import dev.baton.scan.aggregate.CalculationState;
 import dev.baton.scan.aggregate.DerivedMetricException;
 import dev.baton.scan.aggregate.StateEncoding;
+import dev.baton.scan.metric.CellUnits;
 import dev.baton.scan.metric.MetricMode;
 import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * below the least such key, so their values stay exact.
  *
  * <pre>
- * state = cutoff_key refusal (key calculation_state*)*
+ * state = cutoff_key refusal (key calculation_state* | "u" key (unit_hash calculation_state)*)*
  * </pre>
  */
 final class GroupedAggregation implements Aggregation {
-  private static final int MAX_GROUP_COUNT = 1_000;
+  static final int MAX_GROUP_COUNT = 1_000;
   private static final int GROUP_OVERHEAD_BYTES = 128;
 
   /** Bounds the keys that exist at once, and the growth between two checks of the size. */
@@ -38,8 +40,13 @@ final class GroupedAggregation implements Aggregation {
   /** Sorts after every key. */
   private static final String NO_CUTOFF = "~";
 
+  /** Precedes the encoded key of a group that has unit hashes. */
+  private static final String UNITS_PREFIX = "u";
+
   private final Measurement measurement;
   private final List<Calculation> calculations;
+  private final MetricMode mode;
+  private final int maxGroupCount;
   private final NavigableMap<String, Integer> cellsByKey = new TreeMap<>();
   private List<CalculationState> states;
   private int cellCount;
@@ -47,7 +54,10 @@ final class GroupedAggregation implements Aggregation {
   private String cutoffKey = NO_CUTOFF;
   private String refusal = "";
 
-  GroupedAggregation(Measurement measurement, List<Calculation> calculations) {
+  GroupedAggregation(
+      Measurement measurement, List<Calculation> calculations, MetricMode mode, int maxGroupCount) {
+    this.mode = mode;
+    this.maxGroupCount = maxGroupCount;
     this.measurement = measurement;
     this.calculations = calculations;
     states = createStates();
@@ -78,12 +88,17 @@ final class GroupedAggregation implements Aggregation {
           refusal = refusal.isEmpty() ? otherRefusal : refusal;
           dropGroupsFrom(otherCutoffKey);
           while (!input.isAtEnd()) {
-            String key = input.readString();
+            String encodedKey = input.readString();
+            boolean hasUnits = encodedKey.startsWith(UNITS_PREFIX);
+            String key = hasUnits ? encodedKey.substring(UNITS_PREFIX.length()) : encodedKey;
             if (!isComplete(key)) {
               break;
             }
             int cell = getOrCreateCell(key);
             for (CalculationState state : states) {
+              if (hasUnits) {
+                state.units().addHash(cell, input.readFixed32());
+              }
               state.mergeCell(cell, input);
             }
           }
@@ -150,8 +165,24 @@ final class GroupedAggregation implements Aggregation {
     }
     return cutoffKey.equals(NO_CUTOFF)
         ? null
-        : "the breakdowns have more than %d groups or %d KiB, so those from %s on in text order are not evaluated; add a filter"
+        : "the breakdowns have more than %d groups or %d KiB in one bucket, so those from %s on in text order are not evaluated; add a filter"
             .formatted(MAX_GROUP_COUNT, measurement.estimateSketchBytes() >> 10, cutoffKey);
+  }
+
+  @Override
+  public @Nullable String findValueProblem(String key) {
+    if (!refusal.isEmpty()) {
+      return refusal;
+    }
+    Integer cell = cellsByKey.get(key);
+    if (cell == null) {
+      return null;
+    }
+    return states.stream()
+        .map(state -> state.findValueProblem(cell))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void addSlice(Block block, RowSelection rows) {
@@ -189,7 +220,7 @@ final class GroupedAggregation implements Aggregation {
   }
 
   private void dropExcessGroups() {
-    while (cellsByKey.size() > MAX_GROUP_COUNT) {
+    while (cellsByKey.size() > maxGroupCount) {
       dropGroupsFrom(cellsByKey.lastKey());
     }
   }
@@ -203,9 +234,14 @@ final class GroupedAggregation implements Aggregation {
 
   private byte[] encodeGroup(String key) {
     int cell = getOrCreateCell(key);
+    boolean hasUnits =
+        states.stream().anyMatch(state -> state.units().getHash(cell) != CellUnits.NONE);
     return StateEncoding.encodeState(output -> {
-      output.writeStringNoTag(key);
+      output.writeStringNoTag(hasUnits ? UNITS_PREFIX + key : key);
       for (CalculationState state : states) {
+        if (hasUnits) {
+          output.writeFixed32NoTag(state.units().getHash(cell));
+        }
         state.trimState(cell);
         state.writeCell(cell, output);
       }
@@ -224,8 +260,7 @@ final class GroupedAggregation implements Aggregation {
   private List<CalculationState> createStates() {
     return calculations.stream()
         .map(calculation ->
-            new CalculationState(
-                List.of(calculation), MetricMode.STORED_VALUES, bytes -> stateBytes += bytes))
+            new CalculationState(List.of(calculation), mode, bytes -> stateBytes += bytes))
         .toList();
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowSelection;
+import dev.baton.scan.metric.MetricMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,9 +52,15 @@ public final class MeasurementPlan {
   private final List<LazyRowFilter> conditions;
   private final Set<Long> numbers;
   private final long maxResultBytes;
+  private final MetricMode mode;
+
+  public MeasurementPlan(SortedMap<Long, Measurement> measurements) {
+    this(measurements, MetricMode.VALUES_WITH_UNITS);
+  }
 
   /** Compiles {@code measurements}, each under the rule-set version that introduced it. */
-  public MeasurementPlan(SortedMap<Long, Measurement> measurements) {
+  public MeasurementPlan(SortedMap<Long, Measurement> measurements, MetricMode mode) {
+    this.mode = mode;
     Map<Measurement.Selection, Integer> conditionIndexes = new LinkedHashMap<>();
     measurements.forEach((number, measurement) -> {
       List<Filter> goodFilters = measurement.goodFilters();
@@ -134,11 +141,11 @@ public final class MeasurementPlan {
   }
 
   /** Returns the bytes by which the step's subtotal grew. */
-  private static long addSelectedRows(BlockScan scan, Step step, PartialAggregate[] subtotals) {
+  private long addSelectedRows(BlockScan scan, Step step, PartialAggregate[] subtotals) {
     PartialAggregate subtotal = subtotals[step.index()];
     long previousBytes = subtotal == null ? 0 : subtotal.estimateBytes();
     if (subtotal == null) {
-      subtotal = PartialAggregate.createForEvents(step.measurement());
+      subtotal = PartialAggregate.createForEvents(step.measurement(), mode);
       subtotals[step.index()] = subtotal;
     }
     subtotal.addEvents(scan);

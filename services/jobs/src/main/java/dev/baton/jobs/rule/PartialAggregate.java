@@ -2,6 +2,7 @@ package dev.baton.jobs.rule;
 
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
+import dev.baton.scan.metric.MetricMode;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,14 @@ public final class PartialAggregate {
 
   /** Creates one that only merges subtotals, and so need not compile its calculations' filters. */
   public PartialAggregate(Measurement measurement) {
+    this(measurement, GroupedAggregation.MAX_GROUP_COUNT);
+  }
+
+  private PartialAggregate(Measurement measurement, int maxGroupCount) {
     this(
         measurement,
+        MetricMode.STORED_VALUES,
+        maxGroupCount,
         measurement.calculations().isEmpty()
             ? List.of()
             : measurement.calculations().stream()
@@ -25,18 +32,25 @@ public final class PartialAggregate {
                 .toList());
   }
 
-  private PartialAggregate(Measurement measurement, List<Calculation> calculations) {
+  private PartialAggregate(
+      Measurement measurement, MetricMode mode, int maxGroupCount, List<Calculation> calculations) {
     if (calculations.isEmpty()) {
       aggregate = null;
     } else if (calculations.size() == 1 && measurement.breakdowns().isEmpty()) {
-      aggregate = new SingleAggregation(new Aggregate(calculations.getFirst()));
+      aggregate = new SingleAggregation(new Aggregate(calculations.getFirst(), mode));
     } else {
-      aggregate = new GroupedAggregation(measurement, calculations);
+      aggregate = new GroupedAggregation(measurement, calculations, mode, maxGroupCount);
     }
   }
 
-  static PartialAggregate createForEvents(Measurement measurement) {
-    return new PartialAggregate(measurement, measurement.calculations());
+  static PartialAggregate createForEvents(Measurement measurement, MetricMode mode) {
+    return new PartialAggregate(
+        measurement, mode, GroupedAggregation.MAX_GROUP_COUNT, measurement.calculations());
+  }
+
+  /** Returns one that merges the buckets of one range, whose limits bound its groups. */
+  public static PartialAggregate createForRange(Measurement measurement) {
+    return new PartialAggregate(measurement, Integer.MAX_VALUE);
   }
 
   public long eventCount() {
@@ -79,6 +93,11 @@ public final class PartialAggregate {
   /** Returns why some values are missing, in words for the rule's owner. */
   public @Nullable String getProblem() {
     return aggregate == null ? null : aggregate.getProblem();
+  }
+
+  /** Returns why a value of the group cannot be compared with a threshold, or null if all can. */
+  public @Nullable String findValueProblem(String key) {
+    return aggregate == null ? null : aggregate.findValueProblem(key);
   }
 
   void addEvents(BlockScan scan) {

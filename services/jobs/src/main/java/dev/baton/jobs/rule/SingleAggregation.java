@@ -51,4 +51,9 @@ record SingleAggregation(Aggregate aggregate) implements Aggregation {
   public @Nullable String getProblem() {
     return aggregate.getRefusal();
   }
+
+  @Override
+  public @Nullable String findValueProblem(String key) {
+    return aggregate.findValueProblem();
+  }
 }

@@ -2,10 +2,9 @@ package dev.baton.jobs.rule;
 
 import dev.baton.scan.Calculation;
 import dev.baton.scan.Formula;
+import dev.baton.scan.Interval;
 import dev.baton.scan.Numbers;
-import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,40 +27,64 @@ final class TriggerCondition implements AlertPolicy.Condition {
 
   @Override
   public Optional<Number> findViolation(
-      PartialAggregate window, String groupKey, PartialAggregate period, boolean isFiring) {
+      PartialAggregate window, String groupKey, PartialAggregate period, boolean hadValue) {
     if (trigger.disabled()) {
       return Optional.empty();
     }
-    @Nullable Number[] operands = readOperands(window, groupKey, isFiring);
+    @Nullable Number[] operands = readOperands(window, groupKey, hadValue);
     return computeValue(index -> operands[index])
         .filter(value -> isViolation(compareWithThreshold(value)));
   }
 
   @Override
   public boolean isDecided(PartialAggregate window, String groupKey, boolean isFiring) {
-    return IntStream.range(0, calculations.size()).allMatch(this::isAdditive)
-        && holdsForLargerOperands(readOperands(window, groupKey, isFiring));
+    @Nullable Number[] operands = readOperands(window, groupKey, isFiring);
+    Interval bounds =
+        formula == null
+            ? computeBounds(calculations.getFirst(), operands[0], Double.MAX_VALUE)
+            : formula.computeBounds(calculation ->
+                computeBounds(
+                    calculation, operands[calculations.indexOf(calculation)], MAX_MISSING_VALUE));
+    return bounds != null && hasOneVerdict(bounds);
   }
 
   @Override
   public boolean canFireEarly(PartialAggregate window, String groupKey) {
-    return isIndependentOfRange() || holdsForLargerOperands(readOperands(window, groupKey, false));
+    Number value = window.getValue(groupKey, 0);
+    return !isAdditive(0)
+        || (value != null
+            && hasOneVerdict(new Interval(value, value.doubleValue() + MAX_MISSING_VALUE)));
+  }
+
+  @Override
+  public boolean needsWholeWindow() {
+    return !trigger.disabled()
+        && (formula == null
+                ? computeBounds(calculations.getFirst(), 0, MAX_MISSING_VALUE)
+                : formula.computeBounds(
+                    calculation -> computeBounds(calculation, 0, MAX_MISSING_VALUE)))
+            == null;
+  }
+
+  @Override
+  public boolean hasValue(PartialAggregate window, String groupKey) {
+    return computeValue(index -> window.getValue(groupKey, index)).isPresent();
   }
 
   /**
-   * A sum without values is 0, except where that would fire a formula or group whose events lack
-   * its column.
+   * A sum without values is 0, except where that would fire a formula or group that has never had a
+   * value.
    */
   private @Nullable Number[] readOperands(
-      PartialAggregate window, String groupKey, boolean isFiring) {
+      PartialAggregate window, String groupKey, boolean hadValue) {
     @Nullable Number[] operands = new Number[calculations.size()];
     for (int index = 0; index < operands.length; index++) {
       operands[index] = window.getValue(groupKey, index);
     }
     if (computeValue(index -> operands[index]).isEmpty()
-        && window.getProblem() == null
         && (window.eventCount() == 0
-            || (trigger.query().breakdowns() == null && (isFiring || formula == null)))) {
+            || hadValue
+            || (trigger.query().breakdowns() == null && formula == null))) {
       for (int index = 0; index < operands.length; index++) {
         if (operands[index] == null && isAdditive(index)) {
           operands[index] = 0L;
@@ -72,35 +95,25 @@ final class TriggerCondition implements AlertPolicy.Condition {
   }
 
   /**
-   * Returns whether doubling all counts and sums keeps the value, as it does a ratio or a
-   * percentile.
+   * Returns the values, up to the magnitude {@code limit}, to which more events could change {@code
+   * value}. They could move a sum, an average or a percentile in either direction.
    */
-  private boolean isIndependentOfRange() {
-    return computeValue(index -> Math.exp(index + 1))
-        .equals(computeValue(index -> Math.exp(index + 1) * (isAdditive(index) ? 2 : 1)));
-  }
-
-  /** Tests each combination of the present and the largest value of the counts and sums. */
-  private boolean holdsForLargerOperands(@Nullable Number[] operands) {
-    IntSummaryStatistics orders = new IntSummaryStatistics();
-    for (int mask = 0; mask < 1 << operands.length; mask++) {
-      int raisedMask = mask;
-      Optional<Number> value =
-          computeValue(index ->
-              isAdditive(index) && (raisedMask & (1 << index)) != 0
-                  ? raiseOperand(operands[index])
-                  : operands[index]);
-      if (value.isEmpty()) {
-        return false;
-      }
-      orders.accept(compareWithThreshold(value.get()));
+  private static @Nullable Interval computeBounds(
+      Calculation calculation, @Nullable Number value, double limit) {
+    if (value == null) {
+      return null;
     }
-    return IntStream.rangeClosed(orders.getMin(), orders.getMax())
-        .allMatch(order -> isViolation(order) == isViolation(orders.getMin()));
+    return switch (calculation.op()) {
+      case COUNT, COUNT_DISTINCT, MAX -> new Interval(value, Math.max(value.doubleValue(), limit));
+      case MIN -> new Interval(Math.min(value.doubleValue(), -limit), value);
+      default -> null;
+    };
   }
 
-  private static Number raiseOperand(@Nullable Number operand) {
-    return Objects.requireNonNullElse(operand, 0).doubleValue() + MAX_MISSING_VALUE;
+  private boolean hasOneVerdict(Interval bounds) {
+    int minOrder = compareWithThreshold(bounds.min());
+    return IntStream.rangeClosed(minOrder, compareWithThreshold(bounds.max()))
+        .allMatch(order -> isViolation(order) == isViolation(minOrder));
   }
 
   private Optional<Number> computeValue(Operands operands) {

@@ -32,6 +32,10 @@ record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor
     return current;
   }
 
+  static long estimateKeyBytes(String key) {
+    return (long) KEY_OVERHEAD_BYTES + key.length();
+  }
+
   AlertHistory withRestart(long second) {
     return new AlertHistory(second, knownKeys, predecessors);
   }
@@ -45,7 +49,7 @@ record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor
     List<String> merged = Stream.concat(knownKeys.stream(), keys.stream()).distinct().toList();
     int count = 0;
     for (long byteCount = 0; count < merged.size(); count++) {
-      byteCount += KEY_OVERHEAD_BYTES + merged.get(count).length();
+      byteCount += estimateKeyBytes(merged.get(count));
       if (byteCount > MAX_KNOWN_KEY_BYTES) {
         break;
       }

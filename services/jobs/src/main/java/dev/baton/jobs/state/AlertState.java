@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The window and the incidents of one {@link AlertPolicy}. */
 final class AlertState {
-  /**
-   * Evaluations that an outage delays by more than this are skipped, which bounds the window's
-   * memory.
-   */
+  /** From version 4, later evaluations are skipped, which bounds the time to catch up. */
+  private static final int MAX_BACKLOG_SECONDS = 7 * 86_400;
+
+  /** Later evaluations are skipped below version 4, or if the job state lacks memory. */
   private static final int MAX_DELAY_SECONDS = 3_600;
 
   /** The same bound for a window of sketches, whose buckets are a thousand times larger. */
@@ -142,8 +142,22 @@ final class AlertState {
     return !incidentsByGroupKey.isEmpty();
   }
 
-  void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
-    long minEndSecond = Math.max(evaluatedSecond, nowSecond - maxDelaySeconds);
+  /** Returns the second up to which evaluations are too late. */
+  long getExpiredSecond(int stateVersion, long nowSecond) {
+    return nowSecond - (stateVersion >= 4 ? MAX_BACKLOG_SECONDS : maxDelaySeconds);
+  }
+
+  /** Returns the earliest end of a range whose buckets must be retained. */
+  long getMinEndSecond(int stateVersion, long nowSecond) {
+    long dueSecond = (evaluatedSecond / policy.frequencySeconds() + 1) * policy.frequencySeconds();
+    return Math.max(
+        evaluatedSecond,
+        Math.clamp(
+            dueSecond, getExpiredSecond(stateVersion, nowSecond), nowSecond - maxDelaySeconds));
+  }
+
+  void addSubtotal(long second, Subtotal subtotal, int stateVersion, long nowSecond) {
+    long minEndSecond = getMinEndSecond(stateVersion, nowSecond);
     window.addSubtotal(second, subtotal, minEndSecond).ifPresent(this::advanceTo);
     if (lateWindow != null) {
       lateWindow.addSubtotal(second, subtotal, minEndSecond).ifPresent(this::advanceTo);
@@ -156,6 +170,12 @@ final class AlertState {
     if (evaluatedSecond >= lateEndSecond) {
       lateWindow = null;
     }
+  }
+
+  /** Skips the evaluations that are over {@link #maxDelaySeconds} late, and frees their buckets. */
+  void skipBacklog(long nowSecond) {
+    advanceTo(nowSecond - maxDelaySeconds);
+    window.discardBacklog(nowSecond - maxDelaySeconds);
   }
 
   /** Frees the windows, and skips every evaluation that would need their events. */

@@ -79,14 +79,11 @@ final class Buckets {
     }
   }
 
-  /**
-   * Returns the start of the latest bucket whose aggregate, with all later ones, exceeds {@code
-   * maxBytes}.
-   */
-  OptionalLong findExcessBucket(long maxBytes) {
+  /** Returns the start of the latest bucket that, with all later ones, exceeds either limit. */
+  OptionalLong findExcessBucket(int maxCount, long maxBytes) {
     OptionalLong startSecond = OptionalLong.empty();
     long byteCount = mergedBytes;
-    for (int index = first; byteCount > maxBytes; index++) {
+    for (int index = first; byteCount > maxBytes || end - index > maxCount; index++) {
       startSecond = OptionalLong.of(startSeconds[index]);
       byteCount -= aggregates[index].mergedBytes();
     }
@@ -103,6 +100,17 @@ final class Buckets {
     }
   }
 
+  /** Sizes the arrays for the present buckets and a quarter more. */
+  void reallocateArrays() {
+    int newEnd = end + 1 + (end - first) / 4;
+    startSeconds = Arrays.copyOfRange(startSeconds, first, newEnd);
+    aggregates = Arrays.copyOfRange(aggregates, first, newEnd);
+    prefixSums =
+        Arrays.copyOfRange(prefixSums, first * COUNTER_COUNT, (newEnd + 1) * COUNTER_COUNT);
+    end -= first;
+    first = 0;
+  }
+
   long estimateBytes() {
     return (long) startSeconds.length * BUCKET_BYTES + aggregateBytes;
   }
@@ -115,13 +123,7 @@ final class Buckets {
 
   private int insertBucket(long startSecond) {
     if (end == startSeconds.length) {
-      int newEnd = end + 1 + (end - first) / 4;
-      startSeconds = Arrays.copyOfRange(startSeconds, first, newEnd);
-      aggregates = Arrays.copyOfRange(aggregates, first, newEnd);
-      prefixSums =
-          Arrays.copyOfRange(prefixSums, first * COUNTER_COUNT, (newEnd + 1) * COUNTER_COUNT);
-      end -= first;
-      first = 0;
+      reallocateArrays();
     }
     int index = findIndex(startSecond);
     int laterCount = end++ - index;

@@ -98,10 +98,14 @@ final class EnvironmentState {
   void restoreSnapshot(Snapshot snapshot, long nowSecond) {
     for (RuleGroup group : snapshot.groups()) {
       groups.put(group.index(), group);
-      group
-          .rules()
-          .forEach(rule ->
-              putRule(group, rule, requireNonNull(snapshot.rules().get(rule.id())), nowSecond));
+      for (Rule rule : group.rules()) {
+        RuleState.Snapshot state = requireNonNull(snapshot.rules().get(rule.id()));
+        putRule(
+            group,
+            state.pendingEdit() == null ? rule : state.pendingEdit().previous(),
+            state,
+            nowSecond);
+      }
     }
   }
 
@@ -123,18 +127,41 @@ final class EnvironmentState {
             rule,
             RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), List.of()),
             nowSecond);
-      } else if (current.rule().revision() != rule.revision()) {
-        RuleMigration migration =
-            new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);
-        putRule(
-            group,
-            rule,
-            stateVersion > 1
-                ? migration.migrateState(nextMeasurementNumber)
-                : migration.migrateVersion1State(nextMeasurementNumber),
-            nowSecond);
+      } else if (current.rule().revision() != rule.revision() && current.pendingEdit() == null) {
+        RuleMigration migration = new RuleMigration(current, rule, stateVersion, nowSecond);
+        if (migration.mustWait()) {
+          current.postponeEdit(migration.getEditSecond(), nowSecond);
+        } else {
+          migrateRule(group, rule, nextMeasurementNumber, stateVersion, nowSecond);
+        }
       }
     }
+  }
+
+  boolean hasPendingEdit() {
+    return rules.values().stream().anyMatch(rule -> rule.pendingEdit() != null);
+  }
+
+  /** Applies the edits that need not wait any longer, and returns whether there was one. */
+  boolean applyPendingEdits(
+      boolean hasDeferredEvents,
+      LongSupplier nextMeasurementNumber,
+      int stateVersion,
+      long nowSecond) {
+    boolean isChanged = false;
+    for (RuleGroup group : groups.values()) {
+      for (Rule rule : group.rules()) {
+        RuleState current = requireNonNull(rules.get(rule.id()));
+        PendingEdit edit = current.pendingEdit();
+        if (edit != null
+            && (current.getDueSecond() > edit.editSecond()
+                || edit.isExpired(hasDeferredEvents, nowSecond))) {
+          migrateRule(group, rule, nextMeasurementNumber, stateVersion, nowSecond);
+          isChanged = true;
+        }
+      }
+    }
+    return isChanged;
   }
 
   boolean isCoveredBy(RuleDeletion deletion) {
@@ -211,6 +238,25 @@ final class EnvironmentState {
         : deletion.dataset() == null
             || (deletion.coversDataset(incident.source().dataset())
                 && incident.startSecond() <= deletion.requestTimeMs() / 1000);
+  }
+
+  private void migrateRule(
+      RuleGroup group,
+      Rule rule,
+      LongSupplier nextMeasurementNumber,
+      int stateVersion,
+      long nowSecond) {
+    RuleMigration migration =
+        new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);
+    putRule(
+        group,
+        rule,
+        stateVersion > 1
+            ? migration.migrateState(nextMeasurementNumber)
+            : migration.migrateVersion1State(nextMeasurementNumber),
+        nowSecond);
+    RuleState migrated = requireNonNull(rules.get(rule.id()));
+    migration.findSkippedSecond(migrated).ifPresent(migrated::recordSkippedEvaluations);
   }
 
   private void putRule(RuleGroup group, Rule rule, RuleState.Snapshot snapshot, long nowSecond) {

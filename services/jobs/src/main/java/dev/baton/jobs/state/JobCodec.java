@@ -89,6 +89,17 @@ public final class JobCodec {
     return decodeValue(new ByteArrayInputStream(bytes), JobState.Snapshot.class);
   }
 
+  public static byte[] encodeIncidents(List<Incident> incidents) {
+    return FORMAT.wrapPayload(encodeValue(incidents));
+  }
+
+  public static List<Incident> decodeIncidents(byte[] bytes) {
+    return List.of(
+        decodeValue(
+            new ByteArrayInputStream(FORMAT.unwrapPayload(bytes, "the copy of open incidents")),
+            Incident[].class));
+  }
+
   private static byte[] encodeValue(Object value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZstdOutputStreamNoFinalizer output =

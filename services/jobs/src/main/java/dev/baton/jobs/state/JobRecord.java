@@ -50,8 +50,18 @@ public sealed interface JobRecord {
   /** Copies of metadata entries. */
   record RuleChanges(List<RuleGroup> groups) implements JobRecord {}
 
-  /** Removes notifications from the outbox. */
-  record Deliveries(Map<String, String> notificationIdsByChannel) implements JobRecord {}
+  /**
+   * Removes notifications from the outbox.
+   *
+   * @param droppedChannels the channels of those that no recipient accepted. Needs version 4.
+   */
+  record Deliveries(
+      Map<String, String> notificationIdsByChannel, @Nullable List<String> droppedChannels)
+      implements JobRecord {
+    public Deliveries(Map<String, String> notificationIdsByChannel) {
+      this(notificationIdsByChannel, null);
+    }
+  }
 
   /**
    * The encoded state after the first {@code recordCount} records, some of which may precede this
@@ -91,9 +101,18 @@ public sealed interface JobRecord {
    *
    * @param measurementNumbers the rules whose alerts lose their windows
    * @param maxOutboxBytes by environment name, the size to which its outbox shrinks
+   * @param backlogNumbers the rules that lose only their oldest overdue evaluations. Needs version
+   *     4.
    */
-  record Eviction(List<Long> measurementNumbers, Map<String, Long> maxOutboxBytes)
-      implements JobRecord {}
+  record Eviction(
+      List<Long> measurementNumbers,
+      Map<String, Long> maxOutboxBytes,
+      @Nullable List<Long> backlogNumbers)
+      implements JobRecord {
+    public Eviction(List<Long> measurementNumbers, Map<String, Long> maxOutboxBytes) {
+      this(measurementNumbers, maxOutboxBytes, null);
+    }
+  }
 
   /**
    * Removes rules with their state, and resolves their alerts. Version 2 drops their undelivered

@@ -52,9 +52,9 @@ public final class JobState {
         new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null, null, null, null);
 
     /** Returns an empty state, in which earlier rules get a gap. Needs version 4. */
-    public static Snapshot createAfterLoss(long lossTimeMs) {
+    public static Snapshot createAfterLoss(long lossTimeMs, List<Notification> outbox) {
       return new Snapshot(
-          Watermark.START, Map.of(), List.of(), List.of(), 4, null, null, null, lossTimeMs);
+          Watermark.START, Map.of(), List.of(), outbox, 4, null, null, null, lossTimeMs);
     }
   }
 
@@ -120,8 +120,7 @@ public final class JobState {
     switch (record) {
       case JobRecord.Tick tick -> applyTick(tick, appendTimeMs);
       case JobRecord.RuleChanges changes -> applyRuleChanges(changes.groups());
-      case JobRecord.Deliveries deliveries ->
-          deliveries.notificationIdsByChannel().forEach(rules.outbox()::removeNotification);
+      case JobRecord.Deliveries deliveries -> rules.applyDeliveries(deliveries);
       case JobRecord.Upgrade upgrade -> applyUpgrade(upgrade);
       case JobRecord.Evaluations logged ->
           logged
@@ -160,6 +159,17 @@ public final class JobState {
         .containsAll(record.partitions());
   }
 
+  /** Returns the record that frees memory, if the state exceeds {@code limitBytes}. */
+  public Optional<JobRecord.Eviction> planEviction(long limitBytes) {
+    return isUpgraded()
+        ? rules
+            .getMemory()
+            .planEviction(limitBytes)
+            .map(eviction ->
+                version >= 4 ? rules.preferBacklogs(eviction, getNowSecond()) : eviction)
+        : Optional.empty();
+  }
+
   public Watermark getHorizon() {
     return new Watermark(rules.version(), timeMs);
   }
@@ -181,7 +191,7 @@ public final class JobState {
     RuleState rule = environment == null ? null : environment.findRule(ruleId);
     return environment == null || rule == null
         ? Optional.empty()
-        : Optional.of(rule.getStatus(getCoveredHorizon(environmentId), getNowSecond()));
+        : Optional.of(rule.getStatus(getCoveredHorizon(environmentId), version, getNowSecond()));
   }
 
   /**
@@ -236,6 +246,7 @@ public final class JobState {
     }
     tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {
+      rules.applyPendingEdits(this::hasDeferredEvents, getNowSecond());
       rules.activateRules(this::getCoveredHorizon, getNowSecond());
       if (!isUpgraded()) {
         evaluateAllRules();
@@ -244,7 +255,7 @@ public final class JobState {
   }
 
   private void applyRuleChanges(List<RuleGroup> groups) {
-    rules.applyChanges(groups, version, getNowSecond());
+    rules.applyChanges(groups, getNowSecond());
     if (lossTimeMs != null) {
       for (RuleGroup group : groups) {
         rules.recordLostState(group, lossTimeMs, getNowSecond());
@@ -288,13 +299,8 @@ public final class JobState {
   }
 
   private void applyUpgrade(JobRecord.Upgrade upgrade) {
-    if (!isUpgraded()) {
-      rules.upgradeRules(getNowSecond());
-    }
-    if (version < 4 && upgrade.version() >= 4) {
-      rules.outbox().enableTypedChannels();
-    }
     version = Math.max(version, upgrade.version());
+    rules.upgradeRules(version, getNowSecond());
   }
 
   private boolean resolvesDeletedRules() {
@@ -316,6 +322,12 @@ public final class JobState {
         environmentId,
         getPartitions(environmentId, getEnvironment(environmentId).partitions()),
         getHorizon());
+  }
+
+  private boolean hasDeferredEvents(int environmentId) {
+    return getPartitions(environmentId, getEnvironment(environmentId).partitions()).stream()
+        .anyMatch(partition ->
+            !progress.getRanges(new DeferredRange.Key(partition, environmentId)).isEmpty());
   }
 
   private void addPartitions(JobRecord.Partitions record) {

@@ -1,5 +1,7 @@
 package dev.baton.jobs.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.jobs.rule.Recipient;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -7,35 +9,50 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** The notifications whose delivery is not yet logged, in order within each channel. */
 public final class Outbox {
-  /**
-   * Beyond this, an alert that flaps while its recipient is down loses its oldest notifications.
-   */
+  /** Below version 4, a longer channel loses its oldest notifications. */
   private static final int MAX_CHANNEL_LENGTH = 32;
 
-  /** Beyond this, an environment loses its oldest notifications. */
+  /** Beyond this, an environment loses notifications; see {@link #trimBacklog}. */
   private static final long MAX_ENVIRONMENT_BYTES = 32 << 20;
 
   /** One environment's notifications, oldest first. */
   private static final class Backlog {
     final SequencedMap<Long, Entry> entriesByNumber = new LinkedHashMap<>();
+
+    /** The entries that have a later one in their channel. Empty below version 4. */
+    final NavigableSet<Long> supersededNumbers = new TreeSet<>();
+
+    /** A cache, which each change clears. */
+    final Map<String, Long> oldestSecondsByRuleId = new TreeMap<>();
+
     long byteCount;
     long version;
   }
 
-  private record Entry(long number, String channel, Notification notification, Backlog backlog) {}
+  private record Entry(
+      long number, String channel, String id, Notification notification, Backlog backlog) {}
 
   private final Map<String, Deque<Entry>> channels = new LinkedHashMap<>();
   private final Map<String, Backlog> backlogsByEnvironment = new TreeMap<>();
+  private final Consumer<Notification> onDropped;
   private long changeCount;
   private long byteCount;
 
   private boolean hasTypedChannels;
+
+  /** {@code onDropped} gets each notification that exceeds the memory of its environment. */
+  Outbox(Consumer<Notification> onDropped) {
+    this.onDropped = onDropped;
+  }
 
   /** From version 4, recipients of two types that share a target have a channel each. */
   void enableTypedChannels() {
@@ -57,24 +74,37 @@ public final class Outbox {
       Backlog backlog =
           backlogsByEnvironment.computeIfAbsent(
               notification.incident().source().environment(), _ -> new Backlog());
-      Entry entry = new Entry(++changeCount, getChannel(notification), notification, backlog);
+      Entry entry =
+          new Entry(
+              ++changeCount, getChannel(notification), notification.id(), notification, backlog);
       backlog.version = changeCount;
       backlog.entriesByNumber.put(entry.number(), entry);
       addBytes(backlog, estimateBytes(notification));
       Deque<Entry> queue = channels.computeIfAbsent(entry.channel(), _ -> new ArrayDeque<>());
+      if (hasTypedChannels && !queue.isEmpty()) {
+        queue.getLast().backlog().supersededNumbers.add(queue.getLast().number());
+      }
       queue.add(entry);
-      if (queue.size() > MAX_CHANNEL_LENGTH) {
+      if (!hasTypedChannels && queue.size() > MAX_CHANNEL_LENGTH) {
         removeEntry(queue.getFirst());
       }
       trimBacklog(notification.incident().source().environment(), MAX_ENVIRONMENT_BYTES);
     }
   }
 
-  /** Drops the oldest notifications of {@code environment} that exceed {@code maxBytes}. */
+  /**
+   * Drops the oldest notifications of {@code environment} that exceed {@code maxBytes}. The latest
+   * of each channel, which has the present state of its alert, goes last.
+   */
   void trimBacklog(String environment, long maxBytes) {
     Backlog backlog = backlogsByEnvironment.get(environment);
     while (backlog != null && backlog.byteCount > maxBytes) {
-      removeEntry(backlog.entriesByNumber.sequencedValues().getFirst());
+      Entry entry =
+          backlog.supersededNumbers.isEmpty()
+              ? backlog.entriesByNumber.sequencedValues().getFirst()
+              : requireNonNull(backlog.entriesByNumber.get(backlog.supersededNumbers.first()));
+      removeEntry(entry);
+      onDropped.accept(entry.notification());
     }
   }
 
@@ -98,14 +128,34 @@ public final class Outbox {
     removeNotification(getChannel(notification), notification.id());
   }
 
-  void removeNotification(String channel, String id) {
+  /** Returns what it removed. */
+  List<Notification> removeNotification(String channel, String id) {
     Deque<Entry> queue = channels.get(channel);
-    if (queue != null) {
-      queue.stream()
-          .filter(entry -> entry.notification().id().equals(id))
-          .toList()
-          .forEach(this::removeEntry);
+    List<Entry> entries =
+        queue == null ? List.of() : queue.stream().filter(entry -> entry.id().equals(id)).toList();
+    entries.forEach(this::removeEntry);
+    return entries.stream().map(Entry::notification).toList();
+  }
+
+  /** Returns the time of a rule's oldest notification, or {@code Long.MAX_VALUE} if it has none. */
+  long findOldestSecond(String environment, String ruleId) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    if (backlog == null) {
+      return Long.MAX_VALUE;
     }
+    if (backlog.oldestSecondsByRuleId.isEmpty()) {
+      for (Notification notification : listNotifications(environment)) {
+        backlog.oldestSecondsByRuleId.merge(
+            notification.incident().source().ruleId(), notification.second(), Math::min);
+      }
+    }
+    return backlog.oldestSecondsByRuleId.getOrDefault(ruleId, Long.MAX_VALUE);
+  }
+
+  /** Returns whether a later notification waits in the channel of {@code notification}. */
+  public boolean isSuperseded(Notification notification) {
+    Deque<Entry> queue = channels.get(getChannel(notification));
+    return queue != null && !queue.getLast().id().equals(notification.id());
   }
 
   /** Returns whether {@code notification} is the oldest of its channel. */
@@ -145,11 +195,13 @@ public final class Outbox {
 
   private void addBytes(Backlog backlog, long addedBytes) {
     backlog.byteCount += addedBytes;
+    backlog.oldestSecondsByRuleId.clear();
     byteCount += addedBytes;
   }
 
   private void removeEntry(Entry entry) {
     entry.backlog().entriesByNumber.remove(entry.number());
+    entry.backlog().supersededNumbers.remove(entry.number());
     addBytes(entry.backlog(), -estimateBytes(entry.notification()));
     entry.backlog().version = ++changeCount;
     if (entry.backlog().entriesByNumber.isEmpty()) {
@@ -158,8 +210,12 @@ public final class Outbox {
     channels.computeIfPresent(
         entry.channel(),
         (_, queue) -> {
-          queue.removeIf(queued -> queued.number() == entry.number());
-          return queue.isEmpty() ? null : queue;
+          queue.remove(entry);
+          if (queue.isEmpty()) {
+            return null;
+          }
+          queue.getLast().backlog().supersededNumbers.remove(queue.getLast().number());
+          return queue;
         });
   }
 

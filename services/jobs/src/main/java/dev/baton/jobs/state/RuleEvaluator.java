@@ -38,13 +38,15 @@ public final class RuleEvaluator {
   RuleEvaluator(RuleState rule, int stateVersion, long coveredSecond, long nowSecond) {
     this.stateVersion = stateVersion;
     this.rule = rule;
-    this.coveredSecond = coveredSecond;
+    this.coveredSecond = Math.min(coveredSecond, rule.getEndSecond());
     this.nowSecond = nowSecond;
     activeSecond = rule.activeSecond();
     gapSecond = Objects.requireNonNullElse(rule.gapSecond(), Long.MIN_VALUE);
     problem = rule.problem();
     evaluatedSecond =
-        Math.max(rule.getEvaluatedSecond(), nowSecond - rule.alerts().getFirst().maxDelaySeconds());
+        Math.max(
+            rule.getEvaluatedSecond(),
+            rule.alerts().getFirst().getExpiredSecond(stateVersion, nowSecond));
     rule.alerts().forEach(alert -> alerts.add(new AlertEvaluator(alerts.size(), alert)));
   }
 
@@ -92,6 +94,7 @@ public final class RuleEvaluator {
     final long skippedSecond;
     final Set<String> firingKeys;
     final Set<String> knownKeys;
+    long knownKeyBytes;
 
     /** Those firing groups whose incidents began before the window did. */
     final Set<String> inheritedKeys = new HashSet<>();
@@ -101,6 +104,7 @@ public final class RuleEvaluator {
       currentPolicy = alert.policy();
       history = alert.history();
       knownKeys = new LinkedHashSet<>(history.knownKeys());
+      knownKeyBytes = knownKeys.stream().mapToLong(AlertHistory::estimateKeyBytes).sum();
       window = alert.window();
       lateWindow = alert.lateWindow();
       skippedSecond = alert.evaluatedSecond();
@@ -131,18 +135,24 @@ public final class RuleEvaluator {
       PartialAggregate period =
           stateVersion == 1
               ? rule.sumPeriod(nowSecond)
-              : rule.sumPeriodBefore(second, window, nowSecond);
+              : rule.sumPeriodBefore(second, window, stateVersion >= 4 ? second : nowSecond + 1);
       for (String key : collectCandidateKeys(second, policy, sum)) {
+        String valueProblem = stateVersion == 1 ? null : sum.findValueProblem(key);
+        if (valueProblem != null) {
+          problem = valueProblem;
+          continue;
+        }
         boolean isFiring = firingKeys.contains(key);
+        boolean hadValue = isFiring || knownKeys.contains(key);
         // Release 0.1.0 folds the same records, and has no value for a sum of nothing.
         Optional<Number> violation =
             stateVersion == 1 && sum.getValue(key, 0) == null
                 ? Optional.empty()
-                : policy.condition().findViolation(sum, key, period, isFiring);
+                : policy.condition().findViolation(sum, key, period, hadValue);
         if (violation.isPresent() != isFiring
             && permitsTransition(second, policy, sum, key)
             && (lateWindow == null
-                || (policy.condition().findViolation(lateSum, key, period, isFiring).isPresent()
+                || (policy.condition().findViolation(lateSum, key, period, hadValue).isPresent()
                         != isFiring
                     && permitsTransition(second, policy, lateSum, key)))) {
           addTransition(new Evaluation.Transition(index, key, second, violation.orElse(null)));
@@ -155,15 +165,24 @@ public final class RuleEvaluator {
       Set<String> keys = new LinkedHashSet<>(firingKeys);
       keys.addAll(sum.listKeys());
       if (policy.firesForSilentGroups(rule.measurement())) {
-        keys.addAll(window.sumExpiredBuckets(evaluatedSecond, second).listKeys());
-        for (String key : keys) {
-          if (stateVersion >= 4 && knownKeys.add(key)) {
-            newKeys.add(key);
-          }
+        addKnownKeys(policy, sum);
+        addKnownKeys(policy, window.sumExpiredBuckets(evaluatedSecond, second));
+        if (knownKeyBytes > AlertHistory.MAX_KNOWN_KEY_BYTES) {
+          problem =
+              "it has more groups than it can remember, so a new one may not fire when its events stop; disable and enable it to forget the groups that are gone";
         }
         keys.addAll(knownKeys);
       }
       return keys;
+    }
+
+    void addKnownKeys(AlertPolicy policy, PartialAggregate sum) {
+      for (String key : sum.listKeys()) {
+        if (policy.condition().hasValue(sum, key) && knownKeys.add(key) && stateVersion >= 4) {
+          newKeys.add(key);
+          knownKeyBytes += AlertHistory.estimateKeyBytes(key);
+        }
+      }
     }
 
     /** Returns false if the events that {@code sum} lacks could prevent the group's transition. */
@@ -178,8 +197,15 @@ public final class RuleEvaluator {
       if (second - policy.rangeSeconds() > activeSecond) {
         return true;
       }
-      if (!isFiring) {
+      if (!isFiring && stateVersion == 1) {
         return policy.condition().canFireEarly(sum, key);
+      }
+      if (!isFiring && !policy.condition().isDecided(sum, key, false)) {
+        problem =
+            Objects.requireNonNullElse(
+                problem,
+                "the events so far meet the threshold, but its window starts before its counts do, so it fires only once the window is whole; shorten time_range to fire sooner");
+        return false;
       }
       if (inheritedKeys.contains(key) && !policy.condition().isDecided(sum, key, true)) {
         problem =

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -58,6 +59,36 @@ final class RuleMigration {
             : current.measurement().equals(measurement);
   }
 
+  /** A revision follows the wall clock. */
+  long getEditSecond() {
+    return Math.min(next.revision() / 1000, nowSecond);
+  }
+
+  /** Returns whether evaluations were overdue at the edit, which the next revision cannot run. */
+  boolean mustWait() {
+    return keepsHistory
+        && current.getDueSecond() < getEditSecond() - PendingEdit.TOLERANCE_SECONDS
+        && !current.rule().spec().disabled()
+        && (!keepsCounts
+            || next.spec().disabled()
+            || !listDurations(current.rule()).equals(listDurations(next)));
+  }
+
+  /** Returns the end of the overdue evaluations that neither revision runs, if there are any. */
+  OptionalLong findSkippedSecond(RuleState migrated) {
+    if (!keepsHistory
+        || !current.isActive()
+        || current.rule().spec().disabled()
+        || current.alerts().isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long endSecond = keepsCounts ? Math.min(migrated.getEvaluatedSecond(), nowSecond) : nowSecond;
+    return current.getDueSecondAfter(current.getEvaluatedSecond())
+            < endSecond - PendingEdit.TOLERANCE_SECONDS
+        ? OptionalLong.of(endSecond)
+        : OptionalLong.empty();
+  }
+
   RuleState.Snapshot migrateState(LongSupplier nextMeasurementNumber) {
     Map<Integer, AlertState> predecessors = matchAlerts();
     boolean changesGroups =
@@ -85,7 +116,9 @@ final class RuleMigration {
         period == null ? new byte[0] : period.toBytes(nowSecond),
         alerts,
         current.problem(),
-        current.gapSecond());
+        current.gapSecond(),
+        null,
+        null);
   }
 
   /**
@@ -118,6 +151,8 @@ final class RuleMigration {
             current.toSnapshot(false).period(),
             alerts,
             null,
+            null,
+            null,
             null)
         : RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), alerts);
   }
@@ -142,6 +177,15 @@ final class RuleMigration {
       }
     }
     return predecessors;
+  }
+
+  private static List<Integer> listDurations(Rule rule) {
+    return Stream.concat(
+            Stream.of(
+                rule.spec().frequency(),
+                rule.spec() instanceof SloSpec slo ? slo.periodSeconds() : 0),
+            rule.spec().listAlerts().stream().map(AlertPolicy::rangeSeconds))
+        .toList();
   }
 
   private static Object getTypeAndMinutes(BurnAlert alert) {
@@ -196,9 +240,9 @@ final class RuleMigration {
       return predecessor.toSnapshot(window, evaluatedSecond, lateWindow, AlertHistory.EMPTY);
     }
     AlertHistory history = migrateHistory(predecessor, policy);
-    // A revision follows the wall clock. Evaluations that were due before it use the previous
-    // definition, or are skipped if the new window cannot answer that one.
-    long editSecond = Math.min(next.revision() / 1000, nowSecond);
+    // Evaluations that were due before the edit use the previous definition, or are skipped if the
+    // new window cannot answer that one.
+    long editSecond = getEditSecond();
     if (editSecond > evaluatedSecond) {
       if (keepsCounts
           && !next.spec().disabled()

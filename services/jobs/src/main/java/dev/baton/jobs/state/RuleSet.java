@@ -7,21 +7,26 @@ import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
+import dev.baton.scan.metric.MetricMode;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +40,7 @@ public final class RuleSet {
   private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
   private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
   private final RuleIndex index = new RuleIndex();
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox = new Outbox(this::recordDroppedNotification);
   private final Map<Integer, MeasurementPlan> plans = new ConcurrentHashMap<>();
 
   /**
@@ -46,9 +51,13 @@ public final class RuleSet {
   /** Includes the ID of every environment that has an inactive rule. */
   private final Set<Integer> activatingIds = new HashSet<>();
 
+  /** Includes the ID of every environment that has a {@link PendingEdit}. */
+  private final Set<Integer> editedIds = new TreeSet<>();
+
   private final Set<Integer> undrainedIds = new TreeSet<>();
   private final IntConsumer onRulesChanged;
   private long version;
+  private int stateVersion;
 
   /**
    * {@code onRulesChanged} gets the ID of each environment that is restored or deleted, or one of
@@ -57,7 +66,8 @@ public final class RuleSet {
   RuleSet(JobState.Snapshot snapshot, IntConsumer onRulesChanged) {
     this.onRulesChanged = onRulesChanged;
     version = snapshot.horizon().ruleSetVersion();
-    if (snapshot.version() != null && snapshot.version() >= 4) {
+    stateVersion = Objects.requireNonNullElse(snapshot.version(), 1);
+    if (stateVersion >= 4) {
       outbox.enableTypedChannels();
     }
     outbox.addNotifications(snapshot.outbox());
@@ -120,12 +130,23 @@ public final class RuleSet {
         .toList();
   }
 
+  /**
+   * Returns the open incidents of an environment, and then those whose resolutions are undelivered.
+   */
+  public Stream<Incident> streamUnfinishedIncidents(String environmentName) {
+    return Stream.concat(
+            Stream.ofNullable(environmentsByName.get(environmentName))
+                .flatMap(environment -> environment.rules().stream())
+                .flatMap(RuleState::streamIncidents),
+            outbox.listDeliverable(environmentName).values().stream().map(Notification::incident))
+        .distinct();
+  }
+
   /** Returns whether {@code notification} may be repeated: it still describes its alert. */
   public boolean isCurrent(Notification notification) {
     Incident.Source source = notification.incident().source();
     Optional<Incident> open =
-        Optional.ofNullable(environmentsByName.get(source.environment()))
-            .map(environment -> environment.findRule(source.ruleId()))
+        findRule(source)
             .flatMap(rule -> rule.findIncident(source))
             .filter(incident -> incident.findRecipient(notification.recipient()).isPresent());
     return notification.status() == Notification.Status.RESOLVED
@@ -135,6 +156,13 @@ public final class RuleSet {
                 incident.startSecond() == notification.incident().startSecond()
                     && incident.recipients().contains(notification.recipient()))
             .isPresent();
+  }
+
+  /** Returns whether the rule of {@code notification} still has its recipient. */
+  public boolean hasRecipient(Notification notification) {
+    return findRule(notification.incident().source()).stream()
+        .flatMap(rule -> rule.alerts().stream())
+        .anyMatch(alert -> alert.policy().recipients().contains(notification.recipient()));
   }
 
   /** Returns the number of the latest measurement. */
@@ -154,11 +182,13 @@ public final class RuleSet {
         (rule, delta) -> {
           long second = convertSecond.applyAsLong(delta.second());
           index.updateRule(
-              rule, nowSecond, _ -> rule.addSubtotal(second, delta.subtotal(), nowSecond));
+              rule,
+              nowSecond,
+              _ -> rule.addSubtotal(second, delta.subtotal(), stateVersion, nowSecond));
         });
   }
 
-  void applyChanges(List<RuleGroup> groups, int stateVersion, long nowSecond) {
+  void applyChanges(List<RuleGroup> groups, long nowSecond) {
     Set<Integer> changedEnvironmentIds = new HashSet<>();
     for (RuleGroup group : groups) {
       if (!hasRevision(group)) {
@@ -182,9 +212,48 @@ public final class RuleSet {
     });
   }
 
-  void upgradeRules(long nowSecond) {
-    environments.values().forEach(environment -> environment.upgradeRules(nowSecond));
-    environments.keySet().forEach(this::recordRuleChange);
+  /** {@code hasDeferredEvents} gets the ID of an environment. */
+  void applyPendingEdits(IntPredicate hasDeferredEvents, long nowSecond) {
+    for (int id : List.copyOf(editedIds)) {
+      EnvironmentState environment = environments.get(id);
+      if (environment == null || !environment.hasPendingEdit()) {
+        editedIds.remove(id);
+      } else if (environment.applyPendingEdits(
+          hasDeferredEvents.test(id), () -> ++version, stateVersion, nowSecond)) {
+        updatePlan(id);
+      }
+    }
+  }
+
+  void upgradeRules(int nextVersion, long nowSecond) {
+    int previousVersion = stateVersion;
+    stateVersion = nextVersion;
+    if (previousVersion == 1) {
+      environments.values().forEach(environment -> environment.upgradeRules(nowSecond));
+      environments.keySet().forEach(this::recordRuleChange);
+    }
+    if (previousVersion < 4 && nextVersion >= 4) {
+      outbox.enableTypedChannels();
+      environments.keySet().forEach(this::updatePlan);
+      // Earlier versions have discarded the buckets of these evaluations.
+      updateRules(
+          List.copyOf(index.rulesByNumber().keySet()),
+          nowSecond,
+          rule -> rule.skipBacklog(nowSecond));
+    }
+  }
+
+  void applyDeliveries(JobRecord.Deliveries deliveries) {
+    Set<String> droppedChannels =
+        Set.copyOf(Objects.requireNonNullElse(deliveries.droppedChannels(), List.of()));
+    deliveries
+        .notificationIdsByChannel()
+        .forEach((channel, id) -> {
+          List<Notification> removed = outbox.removeNotification(channel, id);
+          if (droppedChannels.contains(channel)) {
+            removed.forEach(this::recordDroppedNotification);
+          }
+        });
   }
 
   void recordGap(int environmentId, long nowSecond) {
@@ -214,18 +283,41 @@ public final class RuleSet {
   void applyEvaluation(Evaluation evaluation, long nowSecond) {
     RuleState rule = index.rulesByNumber().get(evaluation.measurementNumber());
     if (rule != null && rule.rule().revision() == evaluation.revision()) {
-      index.updateRule(rule, nowSecond, _ -> rule.applyEvaluation(evaluation));
+      index.updateRule(
+          rule, nowSecond, _ -> rule.applyEvaluation(evaluation, stateVersion, nowSecond));
     }
   }
 
   void applyEviction(JobRecord.Eviction eviction, long nowSecond) {
     eviction.maxOutboxBytes().forEach(outbox::trimBacklog);
-    for (long number : eviction.measurementNumbers()) {
-      RuleState rule = index.rulesByNumber().get(number);
-      if (rule != null) {
-        index.updateRule(rule, nowSecond, _ -> rule.suspendEvaluation(nowSecond));
-      }
-    }
+    updateRules(
+        eviction.measurementNumbers(),
+        nowSecond,
+        rule -> {
+          if (stateVersion >= 4) {
+            rule.recordSkippedEvaluations(nowSecond);
+          }
+          rule.suspendEvaluation(nowSecond);
+        });
+    updateRules(
+        Objects.requireNonNullElse(eviction.backlogNumbers(), List.of()),
+        nowSecond,
+        rule -> rule.skipBacklog(nowSecond));
+  }
+
+  /** Returns {@code eviction}, except that a rule with a backlog loses only that. */
+  JobRecord.Eviction preferBacklogs(JobRecord.Eviction eviction, long nowSecond) {
+    // A rule is suspended by the next eviction, which follows within this margin, if that freed too
+    // little.
+    long marginSeconds = 30;
+    Map<Boolean, List<Long>> numbers =
+        eviction.measurementNumbers().stream()
+            .collect(
+                Collectors.partitioningBy(number ->
+                    requireNonNull(index.rulesByNumber().get(number))
+                        .hasBacklog(nowSecond - marginSeconds)));
+    return new JobRecord.Eviction(
+        requireNonNull(numbers.get(false)), eviction.maxOutboxBytes(), numbers.get(true));
   }
 
   void applyDeletions(List<RuleDeletion> deletions, boolean resolvesAlerts, long nowSecond) {
@@ -252,8 +344,31 @@ public final class RuleSet {
     }
   }
 
+  private void updateRules(
+      List<Long> measurementNumbers, long nowSecond, Consumer<RuleState> change) {
+    for (long number : measurementNumbers) {
+      RuleState rule = index.rulesByNumber().get(number);
+      if (rule != null) {
+        index.updateRule(rule, nowSecond, change);
+      }
+    }
+  }
+
+  private Optional<RuleState> findRule(Incident.Source source) {
+    return Optional.ofNullable(environmentsByName.get(source.environment()))
+        .map(environment -> environment.findRule(source.ruleId()));
+  }
+
+  private void recordDroppedNotification(Notification notification) {
+    if (stateVersion >= 4) {
+      findRule(notification.incident().source())
+          .ifPresent(rule -> rule.recordDroppedNotification(notification.second()));
+    }
+  }
+
   private void recordRuleChange(int environmentId) {
     activatingIds.add(environmentId);
+    editedIds.add(environmentId);
     undrainedIds.add(environmentId);
     onRulesChanged.accept(environmentId);
   }
@@ -265,7 +380,13 @@ public final class RuleSet {
         .rules()
         .forEach(rule -> measurements.put(rule.measurementNumber(), rule.measurement()));
     plans.compute(
-        environmentId, (_, _) -> measurements.isEmpty() ? null : new MeasurementPlan(measurements));
+        environmentId,
+        (_, _) ->
+            measurements.isEmpty()
+                ? null
+                : new MeasurementPlan(
+                    measurements,
+                    stateVersion >= 4 ? MetricMode.VALUES_WITH_UNITS : MetricMode.STORED_VALUES));
   }
 
   private EnvironmentState getOrCreateEnvironment(RuleGroup group) {

@@ -7,8 +7,11 @@ import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.jobs.rule.Subtotal;
+import dev.baton.scan.Warning;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,6 +25,8 @@ final class RuleState {
   /** A rule whose counts or evaluations are later than this is reported as delayed. */
   private static final int MAX_NORMAL_DELAY_SECONDS = 30;
 
+  private static final int MAX_NORMAL_DELIVERY_SECONDS = 300;
+
   /**
    * @param measurementNumber the rule-set version that introduced the measurement
    * @param activeSecond the windows have every event after this second
@@ -34,14 +39,18 @@ final class RuleState {
       byte[] period,
       List<AlertState.Snapshot> alerts,
       @Nullable String problem,
-      @Nullable Long gapSecond) {
+      @Nullable Long gapSecond,
+      @Nullable Omissions omissions,
+      @Nullable PendingEdit pendingEdit) {
     static Snapshot createEmpty(long measurementNumber, List<AlertState.Snapshot> alerts) {
-      return new Snapshot(measurementNumber, INACTIVE, 0, new byte[0], alerts, null, null);
+      return new Snapshot(
+          measurementNumber, INACTIVE, 0, new byte[0], alerts, null, null, null, null);
     }
   }
 
   private final String environmentName;
   private final Rule rule;
+  private final Outbox outbox;
   private final Measurement measurement;
   private final long measurementNumber;
   private final long reservedBytes;
@@ -51,9 +60,12 @@ final class RuleState {
   private long eventCount;
   private @Nullable String problem;
   private @Nullable Long gapSecond;
+  private Omissions omissions;
+  private @Nullable PendingEdit pendingEdit;
 
   RuleState(RuleGroup group, Rule rule, Outbox outbox, Snapshot snapshot, long nowSecond) {
     this.rule = rule;
+    this.outbox = outbox;
 
     environmentName = group.environmentName();
     measurement = rule.spec().toMeasurement(rule.dataset());
@@ -63,6 +75,8 @@ final class RuleState {
     eventCount = snapshot.eventCount();
     problem = snapshot.problem();
     gapSecond = snapshot.gapSecond();
+    omissions = Objects.requireNonNullElse(snapshot.omissions(), Omissions.NONE);
+    pendingEdit = snapshot.pendingEdit();
     period =
         rule.spec() instanceof SloSpec slo
             ? new Window(measurement, slo.periodSeconds(), 1, snapshot.period())
@@ -150,7 +164,9 @@ final class RuleState {
             ? List.of()
             : alerts.stream().map(AlertState::toSnapshot).toList(),
         isUpgraded ? problem : null,
-        gapSecond);
+        gapSecond,
+        omissions.equals(Omissions.NONE) ? null : omissions,
+        pendingEdit);
   }
 
   void resolveIncidents(long nowSecond) {
@@ -169,14 +185,57 @@ final class RuleState {
         .findFirst();
   }
 
-  synchronized void addSubtotal(long second, Subtotal subtotal, long nowSecond) {
+  synchronized void addSubtotal(long second, Subtotal subtotal, int stateVersion, long nowSecond) {
     eventCount += subtotal.eventCount();
-    if (period != null) {
-      period.addSubtotal(second, subtotal, nowSecond);
-    }
+    long minEndSecond = nowSecond;
     for (AlertState alert : alerts) {
-      alert.addSubtotal(second, subtotal, nowSecond);
+      long previousSecond = alert.evaluatedSecond();
+      alert.addSubtotal(second, subtotal, stateVersion, nowSecond);
+      minEndSecond = Math.min(minEndSecond, alert.getMinEndSecond(stateVersion, nowSecond));
+      if (stateVersion >= 4
+          && isActive()
+          && alert.evaluatedSecond() >= getDueSecondAfter(previousSecond)) {
+        recordSkippedEvaluations(alert.evaluatedSecond());
+      }
     }
+    if (period != null) {
+      period.addSubtotal(second, subtotal, stateVersion >= 4 ? minEndSecond : nowSecond);
+    }
+  }
+
+  /** Returns whether {@link #skipBacklog} would skip an evaluation. */
+  boolean hasBacklog(long nowSecond) {
+    return !alerts.isEmpty() && getDueSecond() < nowSecond - alerts.getFirst().maxDelaySeconds();
+  }
+
+  void skipBacklog(long nowSecond) {
+    if (hasBacklog(nowSecond)) {
+      alerts.forEach(alert -> alert.skipBacklog(nowSecond));
+      recordSkippedEvaluations(getEvaluatedSecond());
+    }
+  }
+
+  void recordSkippedEvaluations(long endSecond) {
+    if (!rule.spec().disabled()) {
+      omissions = omissions.withSkippedEvaluations(endSecond);
+    }
+  }
+
+  void recordDroppedNotification(long second) {
+    omissions = omissions.withDroppedNotification(second);
+  }
+
+  @Nullable PendingEdit pendingEdit() {
+    return pendingEdit;
+  }
+
+  void postponeEdit(long editSecond, long nowSecond) {
+    pendingEdit = new PendingEdit(rule, editSecond, nowSecond);
+  }
+
+  /** Returns the last second that this revision evaluates. */
+  long getEndSecond() {
+    return pendingEdit == null ? Long.MAX_VALUE : pendingEdit.editSecond();
   }
 
   boolean isActive() {
@@ -220,9 +279,9 @@ final class RuleState {
 
   /** Returns the second that must be covered before the next evaluation. */
   long getDueSecond() {
-    return isActive() && !alerts.isEmpty()
-        ? getDueSecondAfter(getEvaluatedSecond())
-        : Long.MAX_VALUE;
+    long second =
+        isActive() && !alerts.isEmpty() ? getDueSecondAfter(getEvaluatedSecond()) : Long.MAX_VALUE;
+    return second <= getEndSecond() ? second : Long.MAX_VALUE;
   }
 
   long getDueSecondAfter(long second) {
@@ -238,7 +297,11 @@ final class RuleState {
     return second;
   }
 
-  void applyEvaluation(Evaluation evaluation) {
+  void applyEvaluation(Evaluation evaluation, int stateVersion, long nowSecond) {
+    long expiredSecond = alerts.getFirst().getExpiredSecond(stateVersion, nowSecond);
+    if (stateVersion >= 4 && getDueSecond() <= expiredSecond) {
+      recordSkippedEvaluations(expiredSecond);
+    }
     if (evaluation.evaluatedSecond() > getEvaluatedSecond()) {
       problem = evaluation.problem();
     }
@@ -262,7 +325,7 @@ final class RuleState {
     alerts.forEach(alert -> alert.advanceTo(evaluation.evaluatedSecond()));
   }
 
-  RuleStatus getStatus(Watermark covered, long nowSecond) {
+  RuleStatus getStatus(Watermark covered, int stateVersion, long nowSecond) {
     boolean active = covered.ruleSetVersion() >= measurementNumber;
     List<Boolean> triggered = alerts.stream().map(AlertState::isFiring).toList();
     RuleStatus.Detail detail =
@@ -272,7 +335,8 @@ final class RuleState {
             streamIncidents()
                 .flatMap(incident -> Stream.ofNullable(incident.source().group()))
                 .toList(),
-            gapSecond);
+            gapSecond,
+            stateVersion >= 4 ? listWarnings(nowSecond) : null);
     if (rule.spec() instanceof SloSpec slo) {
       PartialAggregate sum = sumPeriod(nowSecond);
       return new RuleStatus(
@@ -293,14 +357,14 @@ final class RuleState {
   }
 
   /**
-   * Returns the period without the events from {@code second} on, whose times an alert's {@code
-   * window} has more exactly. Callable from any thread.
+   * Returns the period that ends at {@code endSecond}, without the events from {@code second} on,
+   * whose times an alert's {@code window} has more exactly. Callable from any thread.
    */
-  PartialAggregate sumPeriodBefore(long second, Window window, long nowSecond) {
+  PartialAggregate sumPeriodBefore(long second, Window window, long endSecond) {
     PartialAggregate sum = new PartialAggregate(measurement);
     if (period != null) {
       synchronized (this) {
-        Subtotal all = period.sumCountersFrom(period.getRangeStart(nowSecond + 1));
+        Subtotal all = period.sumCountersFrom(period.getRangeStart(endSecond));
         Subtotal later = window.sumCountersFrom(second);
         sum.addSubtotal(
             new Subtotal(
@@ -314,14 +378,41 @@ final class RuleState {
     return sum;
   }
 
+  private List<Warning> listWarnings(long nowSecond) {
+    List<Warning> warnings = new ArrayList<>(omissions.listWarnings());
+    long oldestSecond = outbox.findOldestSecond(environmentName, rule.id());
+    if (oldestSecond < nowSecond - MAX_NORMAL_DELIVERY_SECONDS) {
+      warnings.add(
+          new Warning(
+              "notifications_delayed",
+              "A recipient has not accepted a notification of %s, which is being retried. Repair or remove that recipient."
+                  .formatted(Instant.ofEpochSecond(oldestSecond))));
+    }
+    return warnings;
+  }
+
   private @Nullable String findProblem(long nowSecond) {
+    if (pendingEdit != null) {
+      return "an edit waits, for at most 10 minutes, for the evaluations that were due before it; deleting the rule ends them";
+    }
     long startSecond =
         period != null
             ? period.getRangeStart(nowSecond + 1)
             : alerts.getFirst().window().getRangeStart(getEvaluatedSecond());
+    if (problem == null && !hasGapSince(startSecond) && awaitsWholeWindow()) {
+      return "its window starts before its counts do, so it cannot fire until the window is whole; shorten time_range to fire sooner";
+    }
     return hasGapSince(startSecond)
         ? "some events before last_gap_at were not counted, because the log or the jobs lost them"
         : problem;
+  }
+
+  private boolean awaitsWholeWindow() {
+    return alerts.stream()
+        .anyMatch(alert ->
+            alert.evaluatedSecond() - alert.policy().rangeSeconds() <= activeSecond
+                && alert.hasEvents()
+                && alert.policy().condition().needsWholeWindow());
   }
 
   private RuleStatus.State getEvaluationState(Watermark covered, long nowSecond) {

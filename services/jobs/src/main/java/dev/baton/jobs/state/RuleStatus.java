@@ -1,6 +1,7 @@
 package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Rule;
+import dev.baton.scan.Warning;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
@@ -46,12 +47,14 @@ public record RuleStatus(
    *
    * @param state the state if the rule is enabled and active, and no alert fires
    * @param gapSecond the counts lack some events up to this second; absent below feature level 3
+   * @param warnings of omitted evaluations and notifications; absent below feature level 4
    */
   public record Detail(
       State state,
       @Nullable String problem,
       List<Incident.Group> triggeredGroups,
-      @Nullable Long gapSecond) {}
+      @Nullable Long gapSecond,
+      @Nullable List<Warning> warnings) {}
 
   /** Served by every job node whose copy of the job state is fresh. */
   public static final RpcMethod<Request, Reply> METHOD =

@@ -19,6 +19,9 @@ final class Window {
   /** A window has the memory for a whole range of the largest sketches, and a few more. */
   private static final int MAX_FULL_SKETCH_COUNT = 26;
 
+  /** A range and over an hour of delayed evaluations, with the shortest buckets. */
+  private static final int MAX_BUCKET_COUNT = 3_800;
+
   private final Measurement measurement;
   private final int rangeSeconds;
   private final int bucketSeconds;
@@ -70,16 +73,23 @@ final class Window {
       discardBefore(getRangeStart(minEndSecond));
     }
     OptionalLong excessSecond =
-        measurement.hasSketch()
-            ? buckets.findExcessBucket(
-                (long) MAX_FULL_SKETCH_COUNT * measurement.estimateSketchBytes())
-            : OptionalLong.empty();
+        buckets.findExcessBucket(
+            MAX_BUCKET_COUNT,
+            measurement.hasSketch()
+                ? (long) MAX_FULL_SKETCH_COUNT * measurement.estimateSketchBytes()
+                : Long.MAX_VALUE);
     if (excessSecond.isEmpty()) {
       return excessSecond;
     }
     long retainedSecond = excessSecond.getAsLong() + bucketSeconds;
     discardBefore(retainedSecond);
     return OptionalLong.of(retainedSecond + rangeSeconds - 1);
+  }
+
+  /** Frees the buckets that no range with an end from {@code minEndSecond} includes. */
+  synchronized void discardBacklog(long minEndSecond) {
+    discardBefore(getRangeStart(minEndSecond));
+    buckets.reallocateArrays();
   }
 
   /** Discards every bucket, and returns the last end of a range that may have lost one. */
@@ -130,7 +140,7 @@ final class Window {
   }
 
   private PartialAggregate sumBuckets(long fromSecond, long toSecond) {
-    PartialAggregate sum = new PartialAggregate(measurement);
+    PartialAggregate sum = PartialAggregate.createForRange(measurement);
     List<AggregateParts> aggregates;
     synchronized (this) {
       sum.addSubtotal(buckets.sumCounters(fromSecond, toSecond));

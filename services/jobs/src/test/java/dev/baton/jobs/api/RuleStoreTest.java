@@ -4,11 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.FeatureGate;
+import dev.baton.common.InvalidInputException;
 import dev.baton.jobs.rule.DeletionIndex;
+import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.jobs.state.RuleCosts;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.scan.Filter;
+import dev.baton.scan.FilterCombination;
+import dev.baton.scan.FilterOperator;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RuleStoreTest {
@@ -32,6 +43,57 @@ class RuleStoreTest {
                   assertThat(runDuringListing(2, () -> {})).isZero();
                 }));
     assertThat(runDuringListing(1, () -> {})).isZero();
+  }
+
+  @Test
+  void concurrentEditsAndSmallRulesStayWithinTheLimits() {
+    Environment environment = new Environment(1, "environment", List.of(0), List.of());
+    List<Rule> rules =
+        Stream.generate(
+                () -> store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL)))
+            .limit(40)
+            .toList();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Rule rule : rules) {
+        executor.execute(() ->
+            isAccepted(() ->
+                store.replaceRule(environment, rule, createTrigger(10, FilterOperator.MATCHES))));
+      }
+    }
+    assertThat(countFilters(environment)).isEqualTo(32 * 500 + 8);
+
+    while (isAccepted(
+        () -> store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL)))) {}
+    assertThat(countFilters(environment)).isBetween(16_384L - 15, 16_384L);
+  }
+
+  private long countFilters(Environment environment) {
+    return store.useRules(
+        environment, rules -> rules.stream().mapToLong(RuleCosts::countWeightedFilters).sum());
+  }
+
+  private static boolean isAccepted(Runnable change) {
+    try {
+      change.run();
+      return true;
+    } catch (InvalidInputException _) {
+      return false;
+    }
+  }
+
+  private static TriggerSpec createTrigger(int filterCount, FilterOperator op) {
+    List<Filter> filters =
+        IntStream.range(0, filterCount)
+            .mapToObj(value -> new Filter("a", op, "v" + value))
+            .toList();
+    return new TriggerSpec(
+        "trigger",
+        null,
+        new TriggerSpec.Query(List.of(), filters, FilterCombination.AND, 60, null, null),
+        new TriggerSpec.Threshold(FilterOperator.LESS, 1),
+        60,
+        List.of(),
+        false);
   }
 
   /** Returns the number of rules. */

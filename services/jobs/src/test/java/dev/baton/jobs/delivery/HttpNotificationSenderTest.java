@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
+import dev.baton.common.ConflictException;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
@@ -151,6 +152,8 @@ class HttpNotificationSenderTest {
             InvalidInputException.class,
             400,
             InvalidInputException.class,
+            404,
+            ConflictException.class,
             429,
             UnavailableException.class,
             503,
@@ -167,7 +170,7 @@ class HttpNotificationSenderTest {
               .isInstanceOf(expected)
               .hasMessageContaining("status " + status);
         });
-    assertThat(received).extracting(Received::path).hasSize(4).containsOnly("/hook");
+    assertThat(received).extracting(Received::path).hasSize(5).containsOnly("/hook");
   }
 
   private void sendNotification(

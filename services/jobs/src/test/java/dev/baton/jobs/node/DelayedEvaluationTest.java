@@ -109,6 +109,87 @@ class DelayedEvaluationTest extends SingleRuleFixture {
     assertThat(listNotifications()).containsExactly(FIRING);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "time_range": 10 | "time_range": 20
+          "time_range": 10 | "time_range": 10, "breakdowns": ["status"]
+          "frequency": 1   | "frequency": 3600
+          false            | true
+          """)
+  void editSkipsNoEvaluationThatWasDueBeforeIt(String previousText, String nextText) {
+    String trigger = formatCountTrigger(">", 500, 10);
+    editAfterBurst(true, trigger, trigger.replace(previousText, nextText));
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+    cluster.waitUntilActive("rule");
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void previousDefinitionDoesNotJudgeTheTimeAfterTheEdit() {
+    putTrigger(formatCountTrigger(">", 500, 10));
+    simulation.advanceTime(30_000);
+    runDuringOutage(
+        true,
+        () -> {
+          simulation.advanceTime(30_000);
+          putTrigger(formatCountTrigger(">", 700, 20));
+          simulation.advanceTime(30_000);
+          cluster.sendEvents(0, 1_000, 200);
+          simulation.advanceTime(60_000);
+        });
+
+    assertThat(cluster.received)
+        .extracting(sent -> sent.incident().condition())
+        .containsOnly("COUNT > 700 over 20 s");
+  }
+
+  @Test
+  void editStopsWaitingForAPartitionThatIsNotCounted() {
+    putTrigger(formatCountTrigger(">", 500, 10));
+    simulation.advanceTime(30_000);
+    cluster.getProcess("job-2").crash();
+    simulation.advanceTime(30_000);
+    putTrigger(formatCountTrigger(">", 500, 20));
+    simulation.advanceTime(60_000);
+    cluster.restartNode("job-1");
+    simulation.advanceTime(10_000);
+    assertThat(readStatus().detail().problem()).contains("an edit waits");
+
+    simulation.advanceTime(530_000);
+    cluster.waitUntilActive("rule");
+    assertThat(listWarningCodes()).containsExactly("evaluations_skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[\"status\"]"})
+  void longOutageSkipsNoEvaluation(String breakdowns) {
+    putTrigger(
+        TestRules.formatTrigger("\"time_range\": 10, \"breakdowns\": " + breakdowns, ">", 0));
+    cluster.waitUntilActive("rule");
+    stopNodes();
+    sendTraffic(5);
+    simulation.advanceTime(3_700_000);
+    startNodes();
+    simulation.advanceTime(30_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void backlogBeyondTheMemoryOfAWindowIsReported() {
+    putSteadyTrafficTriggers();
+    runDuringOutage(true, () -> sendTraffic(4_000));
+    sendTraffic(30);
+
+    assertThat(cluster.received).isEmpty();
+    assertThat(listWarningCodes()).containsExactly("evaluations_skipped");
+  }
+
   private void putSteadyTrafficTriggers() {
     putTrigger(formatCountTrigger("<", 30, 10));
     cluster.putRule("high", TriggerSpec.class, formatCountTrigger(">", 170, 10));

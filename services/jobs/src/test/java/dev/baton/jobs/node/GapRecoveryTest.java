@@ -3,7 +3,6 @@ package dev.baton.jobs.node;
 import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.Checkpoint;
@@ -141,7 +140,6 @@ class GapRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "operator-8", message = "notifications across the loss")
   void anAlertResolvesAfterEveryStateIsLost() {
     cluster.putRule("firing", TriggerSpec.class, TestRules.formatCountTrigger(">", 0, 60));
     cluster.waitUntilActive("firing");
@@ -153,6 +151,14 @@ class GapRecoveryTest {
     simulation.advanceTime(200_000);
 
     assertThat(cluster.listNotifications("firing")).as("notifications across the loss").hasSize(2);
+    assertThat(cluster.received.getLast().id())
+        .isEqualTo(cluster.received.getFirst().id().replace("-firing", "-resolved"));
+
+    cluster.received.clear();
+    cluster.abandonLog();
+    NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(60_000);
+    assertThat(cluster.received).as("notifications of an incident that had ended").isEmpty();
   }
 
   @Test

@@ -6,6 +6,9 @@ import static dev.baton.jobs.state.Notification.Status.FIRING;
 import static dev.baton.jobs.state.Notification.Status.RESOLVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.jobs.TestEvents.Request;
+import dev.baton.jobs.state.RuleStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,5 +91,58 @@ class PartialWindowTest extends SingleRuleFixture {
     sendTraffic(60);
 
     assertThat(listNotifications()).isEmpty();
+  }
+
+  /** The first events have the status 200 and a duration of 10, and the later ones 500 and -10. */
+  @ParameterizedTest
+  @CsvSource({
+    "MAX, status, $a, <, 300, 0",
+    "MAX, status, $a, >, 300, 1",
+    "MIN, duration_ms, $a, >, 0, 0",
+    "MIN, duration_ms, $a, <, 0, 1",
+    "AVG, status, $a, <, 300, 0",
+    "P50, status, $a, <, 300, 0",
+    "SUM, duration_ms, $a, >, 10, 0",
+    "SUM, status, $a / $total, <, 300, 0",
+    "MAX, status, $a * $total, >, 1000, 1",
+    "MAX, status, ($total - 50) * ($total - 500), >, 0, 0"
+  })
+  void newTriggerFiresOnlyIfMoreEventsCannotChangeThat(
+      String op,
+      String column,
+      String expression,
+      String operator,
+      int threshold,
+      int expectedCount) {
+    putTrigger(
+        formatTrigger(
+            """
+            "time_range": 100, "formulas": [{"name": "f", "expression": "%s"}],
+            "calculations": [{"op": "%s", "column": "%s", "name": "a"}, {"op": "COUNT", "name": "total"}]\
+            """
+                .formatted(expression, op, column),
+            operator,
+            threshold));
+    sendTraffic(10, List.of(new Request("api", 200, 10, 1)));
+    String problem = String.valueOf(readStatus().detail().problem());
+    sendTraffic(20, List.of(new Request("api", 500, -10, 1)));
+
+    assertThat(listNotifications()).hasSize(expectedCount);
+    assertThat(problem.contains("fires only once the window is whole"))
+        .isEqualTo(expectedCount == 0);
+  }
+
+  @Test
+  void averageIsIncompleteUntilItsWindowIsWhole() {
+    putTrigger(
+        formatTrigger(
+            "\"time_range\": 20, \"calculations\": [{\"op\": \"AVG\", \"column\": \"status\"}]",
+            ">",
+            300));
+    sendTraffic(10);
+    assertThat(readStatus().computeState()).isEqualTo(RuleStatus.State.INCOMPLETE);
+
+    sendTraffic(20);
+    assertThat(readStatus().computeState()).isEqualTo(RuleStatus.State.OK);
   }
 }

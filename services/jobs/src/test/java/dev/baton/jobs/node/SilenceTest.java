@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers on a low value, when events stop. */
@@ -69,16 +68,33 @@ class SilenceTest extends SingleRuleFixture {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      quoteCharacter = '"',
-      value = {"[], 1", "['duration_ms'], 2"})
-  void otherEventsResolveALowSumOnlyForAGroup(String breakdowns, int expectedCount) {
+  @ValueSource(strings = {"[]", "['duration_ms']"})
+  void otherEventsDoNotResolveALowSum(String breakdowns) {
     putLowSumTrigger(
         "[{'op': 'SUM', 'column': 'status', 'filters': [{'column': 'status', 'op': '=', 'value': 100}]}], 'breakdowns': "
             + breakdowns);
     sendTraffic(30);
 
-    assertThat(listNotifications()).startsWith(FIRING).hasSize(expectedCount);
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
+  @Test
+  void onlyAGroupThatHasHadASumFiresWithoutOne() {
+    putTrigger(
+        formatTrigger(
+            """
+            "time_range": 8, "breakdowns": ["status"],
+            "calculations": [{"op": "SUM", "column": "duration_ms", "filters": [{"column": "duration_ms", "op": ">", "value": 50}]}]\
+            """,
+            "<",
+            1));
+    Request neverSummed = new Request("api", 101, 1, 1);
+    sendTraffic(20, List.of(new Request("api", 100, 99, 1), neverSummed));
+    sendTraffic(20, List.of(new Request("api", 100, 1, 1)));
+    sendTraffic(20, List.of(new Request("api", 100, 1, 1), neverSummed));
+
+    assertThat(listFiringKeys()).containsExactly("[100]");
+    assertThat(listNotifications()).containsExactly(FIRING);
   }
 
   private void putLowSumTrigger(String calculations) {

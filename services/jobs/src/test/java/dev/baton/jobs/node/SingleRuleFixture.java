@@ -2,13 +2,17 @@ package dev.baton.jobs.node;
 
 import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.common.Json;
 import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleStatus;
 import dev.baton.log.simulation.Simulation;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A simulated cluster whose one rule has the ID "rule". */
 abstract class SingleRuleFixture {
@@ -47,5 +51,23 @@ abstract class SingleRuleFixture {
 
   List<Notification.Status> listNotifications() {
     return cluster.listNotifications("rule");
+  }
+
+  List<String> listWarningCodes() {
+    JsonNode detail = Json.MAPPER.valueToTree(readStatus().detail());
+    return detail.path("warnings").findValuesAsText("code");
+  }
+
+  /** Causes one incident, and returns Alertmanager's requests in the order of their effect. */
+  List<Notification.Status> delayFirstRequest(long delayMs) {
+    List<Notification.Status> applied = new ArrayList<>();
+    cluster.recipientReply =
+        sent ->
+            CompletableFuture.runAsync(
+                () -> applied.add(sent.status()),
+                task -> simulation.schedule(cluster.received.size() == 1 ? delayMs : 0, task));
+    putTrigger(TestRules.formatCountTrigger(">", 0, 5).replace("webhook", "alertmanager"));
+    sendTraffic(10);
+    return applied;
   }
 }

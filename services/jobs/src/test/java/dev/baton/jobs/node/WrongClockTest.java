@@ -61,4 +61,17 @@ class WrongClockTest {
   private long readCount() {
     return cluster.readStatus("job-1", "slo").orElseThrow().eventCount();
   }
+
+  @Test
+  void nodeThatRestartsDuringAJumpFollowsTheRunningNodes() {
+    cluster.shiftAllWallClocks(JUMP_MS);
+    simulation.advanceTime(20_000);
+    cluster.restartNode("job-3");
+    simulation.advanceTime(60_000);
+    assertThat(readCount()).isEqualTo(1_000);
+
+    NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(10_000);
+    assertThat(readCount()).isZero();
+  }
 }

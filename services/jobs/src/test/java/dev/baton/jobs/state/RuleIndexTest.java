@@ -67,7 +67,7 @@ class RuleIndexTest {
     int id = random.nextInt(5);
     long number = rules.version() - random.nextInt(8);
     switch (random.nextInt(20)) {
-      case 0, 1 -> rules.applyChanges(List.of(createGroup(id, second)), JobState.VERSION, second);
+      case 0, 1 -> rules.applyChanges(List.of(createGroup(id, second)), second);
       case 2 -> rules.applyEviction(new JobRecord.Eviction(List.of(number), Map.of()), second);
       case 3 -> rules.recordGap(id, second);
       case 4 -> rules.applyDeletions(List.of(new RuleDeletion(id, null, 0)), true, second);

@@ -17,6 +17,7 @@ import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.aggregate.StateEncoding;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -86,12 +87,12 @@ class StateLimitsTest {
     PartialAggregate subtotal = measureValues(generateAllMagnitudes(), 1);
     AlertPolicy policy = new AlertPolicy("", 20, 1, List.of(), (_, _, _, _) -> Optional.empty());
     AlertState alert =
-        new AlertState(policy, MEDIAN, new Outbox(), AlertState.Snapshot.createEmpty(0));
+        new AlertState(policy, MEDIAN, new Outbox(_ -> {}), AlertState.Snapshot.createEmpty(0));
     AlertState.Snapshot snapshot = alert.toSnapshot();
     for (int second = 0; second < 100; second++) {
-      alert.addSubtotal(second, subtotal.toSubtotal(), second);
-      AlertState restored = new AlertState(policy, MEDIAN, new Outbox(), snapshot);
-      restored.addSubtotal(second, subtotal.toSubtotal(), second);
+      alert.addSubtotal(second, subtotal.toSubtotal(), JobState.VERSION, second);
+      AlertState restored = new AlertState(policy, MEDIAN, new Outbox(_ -> {}), snapshot);
+      restored.addSubtotal(second, subtotal.toSubtotal(), JobState.VERSION, second);
       snapshot = restored.toSnapshot();
     }
     assertThat(alert.toSnapshot().window().length)
@@ -106,13 +107,13 @@ class StateLimitsTest {
 
   @Test
   void fullOutboxDropsOldestNotificationsOfItsEnvironmentOnly() {
-    Outbox outbox = new Outbox();
+    Outbox outbox = new Outbox(_ -> {});
     List<Notification> other = createNotifications("other", 0);
     outbox.addNotifications(other);
     for (int second = 0; second < 2_000; second++) {
       outbox.addNotifications(createNotifications("prod", second));
     }
-    Outbox restored = new Outbox();
+    Outbox restored = new Outbox(_ -> {});
     restored.addNotifications(outbox.listAll());
     for (int second = 2_000; second <= 2_100; second++) {
       outbox.addNotifications(createNotifications("prod", second));
@@ -128,6 +129,20 @@ class StateLimitsTest {
     assertThat(outbox.listDeliverable("prod").values())
         .hasSize(1)
         .containsExactlyElementsOf(outbox.listAll());
+  }
+
+  @Test
+  void fullOutboxKeepsTheLatestNotificationOfEachChannelAndReportsTheOthers() {
+    List<Notification> dropped = new ArrayList<>();
+    Outbox outbox = new Outbox(dropped::add);
+    outbox.enableTypedChannels();
+    outbox.addNotifications(createNotifications("prod", 1));
+    for (int index = 1; index <= 1_000; index++) {
+      outbox.addNotifications(createNotifications("prod", 100 * index));
+    }
+
+    assertThat(outbox.listAll()).extracting(Notification::second).startsWith(1L).endsWith(100_000L);
+    assertThat(dropped).isNotEmpty().hasSize(1_001 - outbox.listAll().size());
   }
 
   @Test

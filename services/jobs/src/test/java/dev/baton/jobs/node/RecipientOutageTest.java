@@ -1,0 +1,111 @@
+package dev.baton.jobs.node;
+
+import static dev.baton.jobs.node.TestRules.formatCountTrigger;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static dev.baton.jobs.state.Notification.Status.RESOLVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.common.ConflictException;
+import dev.baton.common.InvalidInputException;
+import dev.baton.common.UnavailableException;
+import dev.baton.jobs.state.Notification;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a recipient gets after it has failed or delayed requests. */
+class RecipientOutageTest extends SingleRuleFixture {
+  @Test
+  void everyNotificationIsDeliveredAfterAnOutage() {
+    failRequests(new UnavailableException("status 503"));
+    causeIncidents(20);
+    simulation.advanceTime(300_000);
+    startNodes();
+    simulation.advanceTime(10_000);
+    List<String> codesDuringOutage = listWarningCodes();
+    acceptRequests();
+
+    assertThat(listNotifications()).hasSize(40);
+    assertThat(codesDuringOutage).containsExactly("notifications_delayed");
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 0"})
+  void onlyARemovedRecipientIsGivenUpAfterADay(boolean isRemoved, int expectedCount) {
+    failRequests(new UnavailableException("status 503"));
+    causeIncidents(1);
+    if (isRemoved) {
+      cluster.deleteRule("rule");
+    }
+    cluster.skipTime(Duration.ofHours(25).toMillis());
+    simulation.advanceTime(20_000);
+    acceptRequests();
+
+    assertThat(listNotifications()).hasSize(expectedCount);
+  }
+
+  @Test
+  void latestNotificationOutlastsARefusal() {
+    failRequests(new ConflictException("status 401"));
+    causeIncidents(1);
+    simulation.advanceTime(400_000);
+    acceptRequests();
+
+    assertThat(listNotifications()).containsExactly(RESOLVED);
+    assertThat(listWarningCodes()).containsExactly("notifications_dropped");
+  }
+
+  @Test
+  void finalStatusIsReportedUntilAnEdit() {
+    failRequests(new InvalidInputException("status 400"));
+    causeIncidents(1);
+    simulation.advanceTime(45_000);
+    startNodes();
+    simulation.advanceTime(10_000);
+    assertThat(listWarningCodes()).containsExactly("notifications_dropped");
+
+    causeIncidents(0);
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void resolutionWaitsForARequestThatTimedOut() {
+    List<Notification.Status> applied = delayFirstRequest(30_000);
+    simulation.advanceTime(200_000);
+
+    assertThat(applied).startsWith(FIRING).endsWith(RESOLVED).isSorted();
+  }
+
+  @Test
+  void nextCoordinatorRepeatsTheResolution() {
+    List<Notification.Status> applied = delayFirstRequest(100_000);
+    simulation.advanceTime(80_000);
+    startNodes();
+    simulation.advanceTime(80_000);
+
+    assertThat(applied).endsWith(FIRING, RESOLVED);
+  }
+
+  private void causeIncidents(int incidentCount) {
+    putTrigger(formatCountTrigger(">", 0, 1));
+    cluster.waitUntilActive("rule");
+    for (int index = 0; index < incidentCount; index++) {
+      cluster.sendEvents(0, 1, 200);
+      simulation.advanceTime(5_000);
+    }
+  }
+
+  private void failRequests(RuntimeException failure) {
+    cluster.recipientReply = _ -> CompletableFuture.failedFuture(failure);
+  }
+
+  private void acceptRequests() {
+    cluster.received.clear();
+    cluster.recipientReply = _ -> CompletableFuture.completedFuture(null);
+    simulation.advanceTime(120_000);
+  }
+}
