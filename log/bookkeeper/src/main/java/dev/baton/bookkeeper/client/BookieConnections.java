@@ -205,7 +205,7 @@ public final class BookieConnections implements Service {
     return client;
   }
 
-  List<LogServerSettings.Server> listServers() {
+  public List<LogServerSettings.Server> listServers() {
     return directory.listServers();
   }
 

@@ -8,6 +8,7 @@ import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryLoss;
 import dev.baton.bookkeeper.storage.EntryLoss.Evidence;
 import dev.baton.common.DurableFiles;
+import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.engine.DiskCounter;
@@ -43,7 +44,14 @@ final class DiskIntegrity {
   private static final Logger LOG = LoggerFactory.getLogger(DiskIntegrity.class);
   private static final long READ_RETRY_MS = 10_000;
 
+  private final NodeContext node;
+  private final String logCluster;
   private final Path directory;
+
+  /**
+   * An operator creates it to give unreadable files up although the peers may lack their entries.
+   */
+  private final Path overrideFile;
 
   /** An empty file. No tool that copies files can keep its inode number and change time. */
   private final Path sentinelFile;
@@ -61,7 +69,10 @@ final class DiskIntegrity {
 
   /** Blocks for the metadata. The bookie must acknowledge nothing before this returns. */
   DiskIntegrity(NodeContext node, String logCluster) {
+    this.node = node;
+    this.logCluster = logCluster;
     directory = node.dataDirectory().resolve("bookie");
+    overrideFile = node.dataDirectory().resolve("accept-data-loss");
     try {
       Files.createDirectories(directory);
       DurableFiles.syncPath(node.dataDirectory());
@@ -90,8 +101,8 @@ final class DiskIntegrity {
 
   /**
    * Makes the bookie deny no entry until its peers have restored it, also after a restart. Throws
-   * for a read error that is still new, so that the start is repeated before it overwrites the
-   * inventory.
+   * for a read error that is still new, or that hides every end while a peer is missing, so that
+   * the start is repeated before it overwrites the inventory.
    */
   void recordLoss(EntryLoss loss, Set<Long> ledgerIds) throws IOException {
     if (loss.evidence() == Evidence.READ_ERROR) {
@@ -99,6 +110,14 @@ final class DiskIntegrity {
       readRetryEndMs = Math.min(readRetryEndMs, nowMs + READ_RETRY_MS);
       if (nowMs < readRetryEndMs) {
         throw new IOException(loss.description());
+      }
+      if (loss.unaffectedEnds().isEmpty()
+          && !isStale()
+          && Files.notExists(overrideFile)
+          && !arePeersServing()) {
+        throw new IOException(
+            "%s; it retries until the error ends or all other servers run on their own disks; to give the unreadable records up, create the file %s"
+                .formatted(loss.description(), overrideFile));
       }
     }
     boolean isProven =
@@ -181,6 +200,7 @@ final class DiskIntegrity {
       isIntact = true;
       sparedEnds.markIntact(new String(readSentinelIdentity(), UTF_8));
       sparedEnds.deleteFile();
+      Files.deleteIfExists(overrideFile);
       lossDescription = Optional.empty();
     }
     readRetryEndMs = Long.MAX_VALUE;
@@ -195,6 +215,16 @@ final class DiskIntegrity {
 
   void recordCleanStop() {
     reboots.recordCleanStop();
+  }
+
+  /** Two stale disks could never again prove the end of an open ledger. Blocks. */
+  private boolean arePeersServing() {
+    try (BookieConnections peers = new BookieConnections(logCluster, node.cluster())) {
+      return Futures.awaitResult(peers.readStatuses()).values().stream()
+              .filter(status -> !status.staleDisk())
+              .count()
+          >= peers.listServers().size() - 1;
+    }
   }
 
   private Optional<String> findSentinel() {

@@ -74,8 +74,9 @@ class DamagedBookieTest extends BookieFaultFixture {
     assertFenceKeepsFailing();
   }
 
-  @Test
-  void twoBookiesOutlastReadErrorsAtTheirStart() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 14_000})
+  void twoBookiesOutlastReadErrorsAtTheirStart(long durationMs) throws Exception {
     bookies.stopBookie(2);
     appendRecords(20);
     Map<Path, byte[]> contents = new HashMap<>();
@@ -93,7 +94,7 @@ class DamagedBookieTest extends BookieFaultFixture {
         IntStream.range(0, 3)
             .mapToObj(index -> Thread.ofPlatform().start(() -> bookies.startBookie(index)))
             .toList();
-    Thread.sleep(1_500);
+    Thread.sleep(durationMs);
     for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
       Files.move(
           Files.write(directory.resolve("intact"), file.getValue()),
@@ -105,6 +106,32 @@ class DamagedBookieTest extends BookieFaultFixture {
     }
 
     assertThat(fenceWithRetries()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableFileIsGivenUpOnceThePeersServeOrTheOperatorAcceptsIt(boolean isAccepted)
+      throws Exception {
+    List<SegmentRecord> appended = appendRecords(20);
+    bookies.stopBookie(0);
+    Files.delete(bookies.getDisk(0).resolve(INDEX));
+    Path file = bookies.getDisk(0).resolve(JOURNAL);
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+    Path overrideFile = bookies.getDisk(0).resolve("accept-data-loss");
+    if (isAccepted) {
+      bookies.stopBookie(2);
+      Files.createFile(overrideFile);
+    }
+
+    bookies.startBookie(0);
+
+    if (isAccepted) {
+      bookies.startBookie(2);
+    }
+    assertThat(fenceWithRetries()).isEqualTo(20);
+    assertServesAlone(0, appended);
+    assertThat(overrideFile).doesNotExist();
   }
 
   @Test
