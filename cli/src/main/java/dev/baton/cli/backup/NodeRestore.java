@@ -77,6 +77,15 @@ public final class NodeRestore {
               .toList()) {
         report.accept(node.configuration().name() + ": " + prepareNode(node));
       }
+      for (String name : request.lostNodes()) {
+        if (!name.startsWith(RouteConfirmation.LOG_CLUSTER_PREFIX)
+            && nodes.getFirst().configuration().topology().nodes().stream()
+                .noneMatch(node -> node.name().equals(name))) {
+          report.accept(
+              "Warning: --lost %s is not a node of this host's topology, and applies only if that node was added later"
+                  .formatted(name));
+        }
+      }
       if (request.discardLog()) {
         describeLoss(nodes).forEach(report);
       }
@@ -106,12 +115,7 @@ public final class NodeRestore {
           "the backup has %d partitions, but the topology has %d"
               .formatted(partitionCount, topology.partitions()));
     }
-    for (String name : request.lostNodes()) {
-      if (!name.startsWith(RouteConfirmation.LOG_CLUSTER_PREFIX)
-          && topology.nodes().stream().noneMatch(node -> node.name().equals(name))) {
-        throw new InvalidInputException("--lost " + name + " is not a node of the topology");
-      }
-    }
+
     List<Endpoint> originalEndpoints =
         metadata.readTable(Tables.NODES).values().stream()
             .filter(node -> node.role() == Role.CONTROLLER)

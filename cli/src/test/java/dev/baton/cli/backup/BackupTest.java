@@ -207,12 +207,14 @@ class BackupTest {
   }
 
   @Test
-  void refusesAnUnknownLostNode() throws IOException {
+  void warnsOfAnUnknownLostNode() throws IOException {
     NodeRestore restore =
         new NodeRestore(null, new RestoreRequest(false, false, List.of("qeury-1")), false);
 
-    assertThatThrownBy(() -> restore.prepareNodes(createNodeFiles("controller-1"), _ -> {}))
-        .hasMessageContaining("--lost qeury-1");
+    List<String> report = new ArrayList<>();
+    restore.prepareNodes(createNodeFiles("controller-1"), report::add);
+
+    assertThat(report.getLast()).startsWith("Warning: --lost qeury-1");
   }
 
   @Test

@@ -66,6 +66,10 @@ final class ImageSelection {
     this.fetchCopy = fetchCopy;
   }
 
+  void addHolder(String name) {
+    unresponsiveHolders.add(name);
+  }
+
   /** Throws {@link UnavailableException} with the reason if it cannot decide yet. */
   Result selectImage() {
     unresponsiveHolders.removeIf(this::tryFetchCopy);

@@ -1,5 +1,6 @@
 package dev.baton.controller.restore;
 
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Futures;
 import dev.baton.common.Versioned;
 import dev.baton.controller.ClockNumbers;
@@ -63,6 +64,10 @@ public final class LogRestart {
       MetadataImage source, RestoreTarget target, ClusterSettings.LastLogRestart restart) {
     MetadataImage image = target.replaceAddresses(source);
     ClusterSettings settings = image.findSettings().orElseThrow();
+    ClusterSettings finalized =
+        settings.resolveFeatureLevel() < FeatureGate.SUPPORTED_LEVEL
+            ? settings.withFinalization(restart.timeMs())
+            : settings;
     Plan stored =
         image
             .readTable(TABLE)
@@ -89,7 +94,7 @@ public final class LogRestart {
             Tables.SETTINGS,
             Map.of(
                 Tables.SINGLETON_KEY,
-                settings.withLogRestart(
+                finalized.withLogRestart(
                     restart, selectLogCluster.apply(settings.initialLogCluster()))));
   }
 

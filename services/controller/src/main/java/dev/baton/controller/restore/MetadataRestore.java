@@ -21,6 +21,7 @@ import dev.baton.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +41,8 @@ public final class MetadataRestore {
 
   private final NodeContext node;
   private final RestoreRequest request;
-  private final RestoreTarget target;
+  private final RestoreTarget configuredTarget;
+  private final Map<String, Endpoint> holderEndpoints = new HashMap<>();
   private final ImageImport imageImport;
   private final ImageSelection selection;
 
@@ -53,7 +55,8 @@ public final class MetadataRestore {
       throws IOException {
     this.node = node;
     this.request = request;
-    this.target = target;
+    configuredTarget = target;
+    holderEndpoints.putAll(copyHolders);
     imageImport = new ImageImport(server);
     Map<String, Endpoint> controllers =
         target.nodes().stream()
@@ -67,7 +70,8 @@ public final class MetadataRestore {
             controllers.keySet(),
             name ->
                 fetchCopy(
-                    node, requireNonNull(copyHolders.getOrDefault(name, controllers.get(name)))));
+                    node,
+                    requireNonNull(holderEndpoints.getOrDefault(name, controllers.get(name)))));
   }
 
   /**
@@ -102,7 +106,15 @@ public final class MetadataRestore {
    * Throws {@link UnavailableException} with the reason if it cannot proceed yet. Safe to repeat.
    */
   public void restoreMetadata() {
-    ImageSelection.Result selected = selection.selectImage();
+    ImageSelection.Result selected;
+    RestoreTarget target;
+    do {
+      selected = selection.selectImage();
+      target =
+          request.rehearsal()
+              ? configuredTarget
+              : configuredTarget.withAddedNodes(selected.image(), request.lostNodes());
+    } while (addHolders(target));
     MetadataImage image =
         EnvironmentCounter.skipLostIds(
             selected.image(), System.currentTimeMillis(), new SecureRandom());
@@ -113,9 +125,23 @@ public final class MetadataRestore {
                 target.replacePlacements(image, request.lostNodes()),
                 target,
                 new ClusterSettings.LastLogRestart(System.currentTimeMillis(), request.rehearsal()))
-            : RouteConfirmation.addTo(permitNewerDisks(image), target, request.lostNodes()),
+            : RouteConfirmation.addTo(permitNewerDisks(image), request.lostNodes()),
         selected.ancestry(),
         request.discardLog());
+  }
+
+  /**
+   * Makes the selection wait for each query node of {@code target}, and returns whether one is new.
+   */
+  private boolean addHolders(RestoreTarget target) {
+    int previousCount = holderEndpoints.size();
+    for (NodeInfo member : target.nodes()) {
+      if (member.role() == Role.QUERY
+          && holderEndpoints.putIfAbsent(member.name(), member.rpcEndpoint()) == null) {
+        selection.addHolder(member.name());
+      }
+    }
+    return holderEndpoints.size() > previousCount;
   }
 
   /**

@@ -13,12 +13,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The topology that a restore runs on. The cluster that the metadata came from may still run, so a
  * restore that discards the log keeps none of the metadata's addresses.
  */
 public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) {
+  /**
+   * Adds the query nodes of {@code image} that are not lost, if this is the same cluster at the
+   * same addresses. A controller's topology lacks the nodes that were added after its installation.
+   */
+  RestoreTarget withAddedNodes(MetadataImage image, List<String> lostNodes) {
+    Map<String, NodeInfo> added = image.readTable(Tables.NODES);
+    boolean hasSameController =
+        nodes.stream()
+            .filter(node -> node.role() == Role.CONTROLLER)
+            .map(NodeInfo::rpcEndpoint)
+            .anyMatch(endpoint ->
+                added.values().stream().anyMatch(node -> node.rpcEndpoint().equals(endpoint)));
+    nodes.forEach(node -> added.remove(node.name()));
+    added
+        .values()
+        .removeIf(node ->
+            !hasSameController || node.role() != Role.QUERY || lostNodes.contains(node.name()));
+    return new RestoreTarget(
+        Stream.concat(nodes.stream(), added.values().stream()).toList(), logClusters);
+  }
+
   /** Returns {@code image} with only this topology's nodes and log clusters. */
   MetadataImage replaceAddresses(MetadataImage image) {
     Map<String, NodeInfo> storedNodes = image.readTable(Tables.NODES);

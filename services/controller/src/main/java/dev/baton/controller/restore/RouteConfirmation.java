@@ -53,7 +53,7 @@ public record RouteConfirmation(List<Witness> witnesses, List<String> lostNames)
   record Witness(NodeInfo node, long entryVersion, boolean lost) {}
 
   /** Returns {@code image} with a pending confirmation. */
-  static MetadataImage addTo(MetadataImage image, RestoreTarget target, List<String> lostNodes) {
+  static MetadataImage addTo(MetadataImage image, List<String> lostNodes) {
     Collection<Versioned<NodeInfo>> nodes = image.readEntries(Tables.NODES).values();
     Set<Versioned<NodeInfo>> selected = new LinkedHashSet<>();
     for (LogCluster logCluster : image.readTable(Tables.LOG_CLUSTERS).values()) {
@@ -68,16 +68,11 @@ public record RouteConfirmation(List<Witness> witnesses, List<String> lostNames)
                 : servers);
       }
     }
-    List<String> awaitedNames =
-        target.nodes().stream()
-            .map(NodeInfo::name)
-            .filter(name -> !lostNodes.contains(name))
-            .toList();
+
     List<Witness> witnesses =
         selected.stream()
             .map(node ->
-                new Witness(
-                    node.value(), node.version(), !awaitedNames.contains(node.value().name())))
+                new Witness(node.value(), node.version(), lostNodes.contains(node.value().name())))
             .toList();
     return image.replaceTable(
         TABLE, Map.of(Tables.SINGLETON_KEY, new RouteConfirmation(witnesses, lostNodes)));

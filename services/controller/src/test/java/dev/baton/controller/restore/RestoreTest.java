@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.Endpoint;
 import dev.baton.common.ExpectedFailure;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
@@ -108,6 +109,27 @@ class RestoreTest {
   }
 
   @Test
+  void keepsAQueryNodeThatTheControllersTopologyLacksUnlessItIsLostOrElsewhere() {
+    NodeInfo controller =
+        new NodeInfo("controller", Role.CONTROLLER, "a", new Endpoint("first", 2), "", null);
+    NodeInfo added = createNode("added", "second");
+    MetadataImage image =
+        createImage(10)
+            .replaceTable(Tables.NODES, Map.of("controller", controller, "added", added));
+    RestoreTarget inPlace = new RestoreTarget(List.of(controller), List.of());
+    RestoreTarget relocated =
+        new RestoreTarget(
+            List.of(
+                new NodeInfo(
+                    "controller", Role.CONTROLLER, "a", new Endpoint("other", 2), "", null)),
+            List.of());
+
+    assertThat(inPlace.withAddedNodes(image, List.of()).nodes()).containsExactly(controller, added);
+    assertThat(inPlace.withAddedNodes(image, List.of("added"))).isEqualTo(inPlace);
+    assertThat(relocated.withAddedNodes(image, List.of())).isEqualTo(relocated);
+  }
+
+  @Test
   void discardingTheLogKeepsNoAddressOrCredentialOfTheOriginal() {
     Map<String, String> password = Map.of("sasl.jaas.config", "secret");
     MetadataImage backup =
@@ -139,7 +161,9 @@ class RestoreTest {
         .flatMap(LogRestart.Plan::routes)
         .containsExactly(createRoute(0, "green"), createRoute(1, "green"));
     assertThat(restored.findSettings())
-        .contains(new ClusterSettings("test", 1, 1, "green", 3, RESTART));
+        .contains(
+            new ClusterSettings(
+                "test", 1, 1, "green", FeatureGate.SUPPORTED_LEVEL, RESTART, RESTART.timeMs()));
   }
 
   @Test

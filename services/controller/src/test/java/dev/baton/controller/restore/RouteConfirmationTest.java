@@ -123,7 +123,7 @@ class RouteConfirmationTest {
         .forEach(
             (name, value) -> metadata.updateEntry(Tables.LOG_CLUSTERS, name, _ -> value).join());
     List<RouteConfirmation.Witness> witnesses =
-        RouteConfirmation.addTo(image, new RestoreTarget(NODES, List.of()), lostNodes)
+        RouteConfirmation.addTo(image, lostNodes)
             .readTable(RouteConfirmation.TABLE)
             .firstEntry()
             .getValue()
