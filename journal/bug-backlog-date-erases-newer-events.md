@@ -6,6 +6,8 @@ A replica dates events by their flush, so its backlog looks as new as its return
 
 It now takes the earlier of the two replicas' dates for each run. The writer's time was rejected: a late clock would make a whole partition look old. It costs nothing.
 
-If both replicas of a partition had the backlog, it still counts as having arrived when they caught up. A fix needs the writers' times in the manifest, and was not tried.
+That left the case in which both replicas had the backlog. From feature level 4, a flush of batches that were read over a flush interval late records a second time for every 30 s
+of them: the writer's, limited to the time between the replica's last evidence of freshness and the flush. Only the size limits use it, so a late clock expires nothing. It can still
+misorder a backlog within that outage. The cost is a few more samples in the manifest.
 
-Test: `RetentionEvidenceTest.backlogOfOneReplicaDoesNotDisplaceNewerEventsOfAnotherPartition`, which failed before.
+Tests: `RetentionEvidenceTest.backlogOfOneReplicaDoesNotDisplaceNewerEventsOfAnotherPartition` and `backlogOfAllReplicasDoesNotDisplaceNewerEventsOfAnotherPartition`. Both failed before.

@@ -27,6 +27,8 @@ public enum Feature {
   ROW_BITMAPS(3),
   FLAT_COLUMNS(3),
   REPLICA_HISTORY(2),
+  /** A manifest has the times at which the events of a backlog reached the log. */
+  BACKLOG_TIMES(4),
   CLUSTER_WIDE_RETENTION(3),
 
   ENVIRONMENT_SETTINGS(2),

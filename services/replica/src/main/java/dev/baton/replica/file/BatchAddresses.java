@@ -3,9 +3,11 @@ package dev.baton.replica.file;
 import dev.baton.common.StoredFormat;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
 import dev.baton.replica.RowAddresses;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -83,6 +85,18 @@ final class BatchAddresses implements RowAddresses {
 
   byte[] toBytes() {
     return FORMAT.wrapPayload(bytes);
+  }
+
+  /** Returns the sequences of all rows. */
+  List<SequenceRange> listRanges() {
+    List<SequenceRange> ranges = new ArrayList<>();
+    for (int entry = 0; entry < bytes.length; entry += ENTRY_BYTES) {
+      int endRow =
+          entry + ENTRY_BYTES < bytes.length ? entries.getInt(entry + ENTRY_BYTES) : rowCount;
+      ranges.add(
+          new SequenceRange(entries.getLong(entry + SEQUENCE_OFFSET), getSequence(endRow - 1) + 1));
+    }
+    return ranges;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -179,11 +180,14 @@ final class DataFile implements AutoCloseable {
 
   /** Returns false for a file of release 0.1.0. */
   boolean hasLabel() {
+    return findLabel().isPresent();
+  }
+
+  Optional<FileLabel> findLabel() {
     try {
-      FileLabel.parse(readLabelBytes(), path);
-      return true;
+      return Optional.of(FileLabel.parse(readLabelBytes(), path));
     } catch (CorruptDataException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -95,7 +95,9 @@ public record SettledSizes(FileSet files, IntFunction<EventFilter> filters) {
   private NavigableMap<Long, Long> collectArrivalTimes() {
     Manifest manifest = files.manifest();
     NavigableMap<Long, Long> timesByEnd = new TreeMap<>();
-    manifest.arrivals().forEach(arrival -> timesByEnd.put(arrival.endSequence(), arrival.timeMs()));
+    manifest
+        .arrivals()
+        .forEach(arrival -> timesByEnd.put(arrival.endSequence(), arrival.resolveOrderTimeMs()));
     manifest.files().stream()
         .map(FileInfo::content)
         .forEach(file -> timesByEnd.merge(file.endSequence(), file.arrivalTimeMs(), Math::min));

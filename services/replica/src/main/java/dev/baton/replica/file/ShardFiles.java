@@ -66,6 +66,10 @@ public final class ShardFiles {
     return storage.features().isEnabled(Feature.REPLICA_HISTORY);
   }
 
+  boolean recordsBacklogTimes() {
+    return storage.features().isEnabled(Feature.BACKLOG_TIMES);
+  }
+
   /** Returns the present manifest, unless it is absent, corrupt or not yet loaded. */
   public Optional<Manifest> findManifest() {
     return Optional.ofNullable(current).map(FileSet::manifest);
@@ -84,6 +88,12 @@ public final class ShardFiles {
   /** Returns {@link FileSet#findUnmergedFile} of the present files. */
   public Optional<FileInfo> findUnmergedFile() {
     return Optional.ofNullable(current).flatMap(FileSet::findUnmergedFile);
+  }
+
+  /** Returns {@link FileSet#getGaps} of the present files, or no gap if there are none. */
+  public SequenceSet getGaps() {
+    FileSet files = current;
+    return files == null ? new SequenceSet(List.of()) : files.getGaps();
   }
 
   public boolean hasUnlistedFiles() {

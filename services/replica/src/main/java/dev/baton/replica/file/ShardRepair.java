@@ -112,8 +112,15 @@ public record ShardRepair(ShardFiles shard) {
     shard.commitChange(added, manifest -> manifest.replaceFiles(List.of(), added));
   }
 
-  /** Turns the missing events among {@code sequences} into gaps. */
+  /**
+   * Turns the missing events among {@code sequences} into gaps, unless an intact block has them.
+   */
   public void acceptGaps(SequenceSet sequences) throws IOException {
+    for (FileInfo file : shard.unlistedFiles.listDescribedFiles()) {
+      if (shard.recordsHistory() && !sequences.intersect(file.content().toSequences()).isEmpty()) {
+        FileSalvage.salvageFile(shard, file);
+      }
+    }
     shard.commitChange(
         List.of(),
         manifest -> manifest.withMissing(manifest.findMissingSequences().subtract(sequences)));

@@ -17,6 +17,11 @@ import java.util.function.IntFunction;
  * the lock that orders commits. Thread-safe.
  */
 public record ShardWriter(ShardFiles shard) {
+  public static final long NO_BACKLOG = Long.MAX_VALUE;
+
+  /** A backlog is dated in steps of this size. */
+  private static final long BACKLOG_STEP_MS = 30_000;
+
   /** A rewrite that is not due writes at most three bytes for each one that it frees. */
   private static final double MIN_FREED_SHARE = 0.25;
 
@@ -25,6 +30,13 @@ public record ShardWriter(ShardFiles shard) {
    * {@code end}; sequences that they skip become gaps.
    */
   public void appendFiles(UnsyncedFiles files, Checkpoint end, List<EpochBoundary> boundaries)
+      throws IOException {
+    appendFiles(files, end, boundaries, NO_BACKLOG);
+  }
+
+  /** The batches that were read late reached the log after the Unix time {@code backlogStartMs}. */
+  public void appendFiles(
+      UnsyncedFiles files, Checkpoint end, List<EpochBoundary> boundaries, long backlogStartMs)
       throws IOException {
     List<LogBlock> blocks = files.blocks();
     List<FileInfo> added = files.finishFiles();
@@ -37,7 +49,7 @@ public record ShardWriter(ShardFiles shard) {
                     blocks.isEmpty()
                         ? manifest.lastAppendTimeMs()
                         : blocks.getLast().appendTimeMs(),
-                    recordArrival(manifest.arrivals(), added))
+                    recordArrival(manifest.arrivals(), added, blocks, backlogStartMs))
                 .replaceFiles(List.of(), added));
   }
 
@@ -159,12 +171,34 @@ public record ShardWriter(ShardFiles shard) {
     return sizeBytes;
   }
 
-  private List<Arrival> recordArrival(List<Arrival> arrivals, List<FileInfo> added) {
+  private List<Arrival> recordArrival(
+      List<Arrival> arrivals, List<FileInfo> added, List<LogBlock> blocks, long backlogStartMs) {
     if (added.isEmpty() || !shard.recordsHistory()) {
       return arrivals;
     }
     FileInfo.Content last = added.getLast().content();
-    return Arrival.appendSample(arrivals, new Arrival(last.arrivalTimeMs(), last.endSequence()));
+    if (backlogStartMs == NO_BACKLOG || !shard.recordsBacklogTimes()) {
+      return Arrival.appendSample(arrivals, new Arrival(last.arrivalTimeMs(), last.endSequence()));
+    }
+    // These bounds limit the effect of a writer's wrong clock to the length of the outage.
+    long timeMs =
+        Math.max(backlogStartMs, arrivals.isEmpty() ? 0 : arrivals.getLast().resolveOrderTimeMs());
+    List<Arrival> samples = arrivals;
+    for (int index = 0; index < blocks.size(); index++) {
+      LogBlock block = blocks.get(index);
+      timeMs = Math.max(timeMs, block.appendTimeMs());
+      if (index == blocks.size() - 1
+          || blocks.get(index + 1).appendTimeMs() / BACKLOG_STEP_MS > timeMs / BACKLOG_STEP_MS) {
+        samples =
+            Arrival.appendSample(
+                samples,
+                new Arrival(
+                    last.arrivalTimeMs(),
+                    block.endSequence(),
+                    Math.min(timeMs, last.arrivalTimeMs())));
+      }
+    }
+    return samples;
   }
 
   private void rewriteFiles(

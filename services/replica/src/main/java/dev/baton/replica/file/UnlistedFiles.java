@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data files of a shard that its manifest does not list: damaged ones, those found at the
@@ -26,7 +28,7 @@ final class UnlistedFiles {
   private record Usable(FileInfo info) implements State {}
 
   /** Damaged, or without a label. It has no events outside {@code sequences}. */
-  private record Unusable(SequenceSet sequences) implements State {}
+  private record Unusable(SequenceSet sequences, @Nullable FileInfo info) implements State {}
 
   /** Written by another cluster or a newer release, and therefore never deleted. */
   private record Foreign() implements State {}
@@ -55,10 +57,22 @@ final class UnlistedFiles {
     states.remove(info.id());
   }
 
+  /** Returns the files that a manifest or a verified label has described, also damaged ones. */
+  List<FileInfo> listDescribedFiles() {
+    return states.values().stream()
+        .flatMap(state ->
+            switch (state) {
+              case Usable usable -> Stream.of(usable.info());
+              case Unusable unusable -> Stream.ofNullable(unusable.info());
+              case Unread _, Foreign _ -> Stream.<FileInfo>empty();
+            })
+        .toList();
+  }
+
   /** Stops using a file, unless {@code failure} is a read error, which may pass. */
   void recordDamage(FileInfo info, CorruptDataException failure) {
     if (!isReadError(failure)) {
-      states.put(info.id(), new Unusable(info.content().toSequences()));
+      states.put(info.id(), new Unusable(info.content().toSequences(), info));
     }
   }
 
@@ -79,7 +93,7 @@ final class UnlistedFiles {
       } catch (ConflictException | UnsupportedVersionException _) {
         states.put(id, new Foreign());
       } catch (CorruptDataException e) {
-        states.put(id, isReadError(e) ? new Unread() : new Unusable(ANY_SEQUENCE));
+        states.put(id, isReadError(e) ? new Unread() : new Unusable(ANY_SEQUENCE, null));
       }
     }
     return states.values().stream()
@@ -101,7 +115,7 @@ final class UnlistedFiles {
           switch (file.getValue()) {
             case Unread _ -> gaps.isEmpty();
             case Usable(FileInfo info) -> info.content().toSequences().subtract(copied).isEmpty();
-            case Unusable(SequenceSet sequences) -> sequences.intersect(gaps).isEmpty();
+            case Unusable(SequenceSet sequences, _) -> sequences.intersect(gaps).isEmpty();
             case Foreign _ -> false;
           };
       if (isRedundant) {

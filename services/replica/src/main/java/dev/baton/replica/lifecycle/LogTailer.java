@@ -71,6 +71,10 @@ final class LogTailer {
   private @Nullable CompletableFuture<Void> runningFlush;
   private long lastFlushMs;
   private long finalReadStartMs = Long.MAX_VALUE;
+
+  /** The Unix time after which the unflushed batches that were read late reached the log. */
+  private long backlogStartMs = ShardWriter.NO_BACKLOG;
+
   private boolean isReading;
   private boolean hasBacklog = true;
   private boolean isStopped;
@@ -212,6 +216,10 @@ final class LogTailer {
       // The time without anything to flush must not make the next flush overdue.
       lastFlushMs = Math.max(lastFlushMs, loop.monotonicMs() - context.runtime().flushIntervalMs());
     }
+    long stalenessMs = loop.monotonicMs() - previous.freshAsOfMs();
+    if (!result.batches().isEmpty() && stalenessMs > context.runtime().flushIntervalMs()) {
+      backlogStartMs = Math.min(backlogStartMs, context.clock().getArrivalTimeMs() - stalenessMs);
+    }
     tail = previous.appendResult(result);
     unflushedBoundaries.addAll(result.boundaries());
     if (result.freshAsOfMs() != ReadResult.NEVER_FRESH
@@ -241,6 +249,7 @@ final class LogTailer {
       return loop.monotonicMs() - lastFlushMs >= FLUSH_RETRY_MS;
     }
     if (!unflushedBoundaries.isEmpty()
+        || !tail.gaps().isEmpty()
         || tail.checkpoint().position().epoch() != committed.position().epoch()) {
       return true;
     }
@@ -268,6 +277,8 @@ final class LogTailer {
     List<EpochBoundary> boundaries = List.copyOf(unflushedBoundaries);
     lastFlushMs = loop.monotonicMs();
     isFlushRequested = false;
+    long flushedBacklogStartMs = backlogStartMs;
+    backlogStartMs = ShardWriter.NO_BACKLOG;
     AtomicReference<UnsyncedFiles> written = new AtomicReference<>();
     CompletableFuture<Void> writing =
         context
@@ -289,10 +300,22 @@ final class LogTailer {
                     () ->
                         new ShardWriter(files)
                             .appendFiles(
-                                requireNonNull(written.get()), flushed.checkpoint(), boundaries)));
+                                requireNonNull(written.get()),
+                                flushed.checkpoint(),
+                                boundaries,
+                                flushedBacklogStartMs)));
     loop.onCompletion(writing, _ -> onWritten.run(), _ -> onWritten.run());
     loop.onCompletion(
-        runningFlush, _ -> finishFlush(flushed, boundaries.size()), this::recordFlushFailure);
+        runningFlush,
+        _ -> finishFlush(flushed, boundaries.size()),
+        failure -> {
+          // A failed flush dates its batches late, too.
+          backlogStartMs =
+              Math.min(
+                  backlogStartMs,
+                  Math.min(flushedBacklogStartMs, context.clock().getArrivalTimeMs()));
+          recordFlushFailure(failure);
+        });
     return runningFlush;
   }
 

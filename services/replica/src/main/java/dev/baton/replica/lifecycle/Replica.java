@@ -9,6 +9,7 @@ import dev.baton.node.NodeCondition;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.file.EventFilter;
 import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardFiles;
 import java.util.Objects;
 import java.util.Optional;
@@ -168,7 +169,16 @@ final class Replica {
 
   ShardSnapshot acquireSnapshot() {
     if (state instanceof Tailing(LogTailer tailer) && tailer.isReadable()) {
-      return new ReplicaSnapshot(tailer.getUnflushedBatches(), files, context.snapshots());
+      ReplicaSnapshot snapshot =
+          new ReplicaSnapshot(tailer.getUnflushedBatches(), files, context.snapshots());
+      SequenceSet unconfirmed = recovery.selectUnconfirmed(snapshot.findGaps());
+      if (unconfirmed.isEmpty()) {
+        return snapshot;
+      }
+      snapshot.close();
+      throw new UnavailableException(
+          "the replica of partition %d is asking its peers for sequences %s, for up to %d ms"
+              .formatted(files.partition(), unconfirmed, GapConfirmation.TIMEOUT_MS));
     }
     throw new UnavailableException(
         isPlaced()
@@ -201,6 +211,10 @@ final class Replica {
   void applyPlacement(boolean isPlaced) {
     if (isPlaced != isPlaced()) {
       enterState(isPlaced ? new Recovering() : new Unplaced(loop.monotonicMs()));
+    }
+    if (state instanceof Tailing(LogTailer tailer)
+        && !recovery.findUnconfirmedGaps(tailer.getUnflushedBatches()).isEmpty()) {
+      nextOperationMs = Long.MIN_VALUE;
     }
     startDueWork();
   }
@@ -333,6 +347,7 @@ final class Replica {
   boolean hasReached(Position end) {
     return state instanceof Tailing(LogTailer tailer)
         && tailer.isReadable()
+        && recovery.findUnconfirmedGaps(tailer.getUnflushedBatches()).isEmpty()
         && tailer.getUnflushedBatches().checkpoint().position().compareTo(end) >= 0;
   }
 

@@ -38,6 +38,7 @@ final class ReplicaRecovery {
   private final ShardFiles files;
   private final ShardRepair repair;
   private final int partition;
+  private final GapConfirmation confirmation = new GapConfirmation();
   private volatile List<String> quarantinedNames = List.of();
   private volatile boolean isBehindPeer;
   private int gapSearchCount;
@@ -65,7 +66,54 @@ final class ReplicaRecovery {
         .thenCompose(logStart ->
             isContinuedBy(logStart) && !isBehindPeer
                 ? CompletableFuture.completedFuture(null)
-                : repairFiles(logStart));
+                : repairFiles(logStart))
+        .thenComposeAsync(
+            _ ->
+                files.getGaps().isEmpty() || hasLocalRetention()
+                    ? CompletableFuture.completedFuture(List.<Manifest>of())
+                    : fillGaps(),
+            context.loop())
+        .thenRun(() -> confirmation.confirmGaps(files.getGaps()));
+  }
+
+  /** Returns the gaps of the files and of {@code tail} that a peer may yet fill. Thread-safe. */
+  SequenceSet findUnconfirmedGaps(UnflushedBatches tail) {
+    return selectUnconfirmed(findGaps(tail));
+  }
+
+  SequenceSet selectUnconfirmed(SequenceSet gaps) {
+    return files.recordsHistory()
+        ? confirmation.selectUnconfirmed(gaps)
+        : new SequenceSet(List.of());
+  }
+
+  private SequenceSet findGaps(UnflushedBatches tail) {
+    return tail.gaps().isEmpty()
+        ? files.getGaps()
+        : files.getGaps().union(new SequenceSet(tail.gaps()));
+  }
+
+  /** Completes with the manifests that the peers had before the copy. */
+  private CompletableFuture<List<Manifest>> fillGaps() {
+    return findCopies()
+        .thenCompose(copies -> {
+          List<Manifest> manifests = copies.stream().map(Peers.Copy::manifest).toList();
+          // The copy threads may be busy with other partitions for minutes.
+          boolean hasSource =
+              files.hasUnlistedFiles()
+                  || !collectSequences(copies, Manifest::findStoredSequences)
+                      .intersect(files.getGaps())
+                      .isEmpty();
+          DiskTask copy = () -> copyLackingEvents(copies);
+          return (hasSource ? submitCopy(copy) : submitTask(() -> copyLackingEvents(List.of())))
+              .handle((_, failure) -> {
+                if (failure != null) {
+                  LOG.warn(
+                      "Cannot fill the gaps of partition {}: {}", partition, failure.toString());
+                }
+                return manifests;
+              });
+        });
   }
 
   /**
@@ -92,10 +140,13 @@ final class ReplicaRecovery {
   CompletableFuture<Void> maintainFiles(UnflushedBatches tail) {
     boolean hasCaughtUp = tail.hasCaughtUp();
     long endSequence = tail.checkpoint().sequence();
+    SequenceSet gaps = findGaps(tail);
+    if (!findUnconfirmedGaps(tail).isEmpty()) {
+      gapSearchCount = 0;
+      nextGapSearchMs = Long.MIN_VALUE;
+    }
     boolean searchesGaps =
-        !hasLocalRetention()
-            && context.loop().monotonicMs() >= nextGapSearchMs
-            && files.findManifest().filter(manifest -> !manifest.findGaps().isEmpty()).isPresent();
+        !hasLocalRetention() && context.loop().monotonicMs() >= nextGapSearchMs && !gaps.isEmpty();
     if (searchesGaps) {
       nextGapSearchMs =
           context.loop().monotonicMs() + GAP_SEARCHES.computeDelayMs(++gapSearchCount);
@@ -110,7 +161,14 @@ final class ReplicaRecovery {
             })
         .thenCompose(_ ->
             searchesGaps
-                ? findCopies().thenCompose(copies -> submitCopy(() -> copyLackingEvents(copies)))
+                ? fillGaps()
+                    .thenAcceptAsync(
+                        manifests ->
+                            confirmation.recordSearch(
+                                gaps.intersect(findGaps(tail)),
+                                manifests,
+                                context.loop().monotonicMs()),
+                        context.loop())
                 : CompletableFuture.completedFuture(null));
   }
 

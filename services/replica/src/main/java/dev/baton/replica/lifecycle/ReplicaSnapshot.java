@@ -81,16 +81,19 @@ final class ReplicaSnapshot implements ShardSnapshot {
     if (unflushedGaps.isEmpty() && files.getGaps().isEmpty()) {
       return Optional.of(new History(firstSequence, List.of()));
     }
-    List<SequenceRange> lacking =
-        new SequenceSet(unflushedGaps)
-            .subtract(SequenceSet.of(0, committed.sequence()))
-            .union(files.getGaps())
-            .union(SequenceSet.of(0, firstSequence))
-            .ranges();
+    List<SequenceRange> lacking = findGaps().union(SequenceSet.of(0, firstSequence)).ranges();
     return Optional.of(
         lacking.isEmpty() || lacking.getFirst().firstSequence() > 0
             ? new History(0, lacking)
             : new History(lacking.getFirst().endSequence(), lacking.subList(1, lacking.size())));
+  }
+
+  SequenceSet findGaps() {
+    return unflushedGaps.isEmpty()
+        ? files.getGaps()
+        : new SequenceSet(unflushedGaps)
+            .subtract(SequenceSet.of(0, committed.sequence()))
+            .union(files.getGaps());
   }
 
   @Override

@@ -3,8 +3,10 @@ package dev.baton.replica.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ExpectedFailure;
+import dev.baton.replica.History;
 import dev.baton.replica.TestEvents;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Repairs for which a source or space is scarce. */
@@ -44,7 +46,6 @@ class RepairLimitsTest extends ReplicaScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "K11", message = "Expected size: 5 but was: 0")
   void acceptedLossKeepsTheIntactBlocksOfTheOnlyCopy() {
     SimulatedQueryNode node = startPlacedNode(UNLIMITED);
     TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 5);
@@ -58,6 +59,30 @@ class RepairLimitsTest extends ReplicaScenario {
         });
 
     assertThat(readEvents(node)).hasSize(5);
+    assertThat(readHistory(node, ENVIRONMENT - 1)).isEqualTo(new History(5, List.of()));
+  }
+
+  @Test
+  void replicasWithDifferentDamagedBlocksOfOneFileLoseNothing() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 5);
+    TestEvents.appendRandomEvents(log, ENVIRONMENT, "orders", 1, 20_000);
+    simulation.advanceTime(20_000);
+    cluster.trimLog(0);
+    nodes.forEach(SimulatedQueryNode::stopProcess);
+    flipFirstByte(nodes.getFirst());
+    byte[] bytes = nodes.getLast().disk.readFile(0, "1.data");
+    bytes[bytes.length / 2] ^= 1;
+    nodes.getLast().disk.writeFile(0, "1.data", bytes);
+
+    requestLossAcceptance(nodes.getFirst());
+    nodes.forEach(SimulatedQueryNode::startProcess);
+    simulation.advanceTime(60_000);
+
+    for (SimulatedQueryNode node : nodes) {
+      assertThat(readHistory(node, ENVIRONMENT)).isEqualTo(new History(0, List.of()));
+      assertThat(readEvents(node, 0, ENVIRONMENT - 1)).hasSize(5);
+    }
   }
 
   private static void flipFirstByte(SimulatedQueryNode node) {

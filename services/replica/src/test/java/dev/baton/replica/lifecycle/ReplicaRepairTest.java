@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.StoredFormat;
+import dev.baton.common.UnavailableException;
 import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.Batch;
 import dev.baton.log.SequenceRange;
@@ -236,6 +237,28 @@ class ReplicaRepairTest extends ReplicaScenario {
     restartNode(node, () -> {});
     assertThat(readHistory(node, ENVIRONMENT)).isEqualTo(expected);
     assertThat(readEvents(node)).isEqualTo(listLoggedEventsExcept(5, 10));
+  }
+
+  @Test
+  void omitsNoEventThatItsPeerReadBeforeTheLogLostIt() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    SimulatedQueryNode lagging = nodes.getLast();
+    appendBatches(1, 5, 20_000);
+    lagging.stopProcess();
+    appendBatches(1, 5, 200);
+    cluster.abandonedRange = new SequenceRange(5, 15);
+    appendBatches(2, 5, 0);
+    lagging.startProcess();
+
+    for (int step = 0; step < 200; step++) {
+      simulation.advanceTime(20);
+      try {
+        assertThat(readEvents(lagging)).isEqualTo(listLoggedEventsExcept(10, 15));
+      } catch (UnavailableException _) {
+        // The peer answers meanwhile.
+      }
+    }
+    nodes.forEach(node -> assertThat(readEvents(node)).isEqualTo(listLoggedEventsExcept(10, 15)));
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.baton.replica.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.node.StorageMethods;
 import dev.baton.replica.ReplicaSettings;
@@ -180,7 +179,6 @@ class RetentionEvidenceTest extends ReplicaScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "tools-7", message = "events of the newer partition")
   void backlogOfAllReplicasDoesNotDisplaceNewerEventsOfAnotherPartition() {
     cluster = new TestCluster("first", 2);
     cluster.placeReplicas(1, List.of("b"));

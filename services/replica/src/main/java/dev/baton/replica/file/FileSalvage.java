@@ -1,0 +1,126 @@
+package dev.baton.replica.file;
+
+import dev.baton.block.Block;
+import dev.baton.block.BlockHeader;
+import dev.baton.block.BlockMerger;
+import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
+import dev.baton.log.SequenceRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the missing events that the intact blocks of a damaged file have. A file holds all events
+ * of its range, so each range between the damaged blocks' events becomes one. Calls block.
+ */
+final class FileSalvage {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSalvage.class);
+
+  /** Each part is an open file and a gap in every answer, so only the largest are stored. */
+  private static final int MAX_PART_COUNT = 64;
+
+  private final ShardFiles shard;
+  private final DataFile file;
+  private final BlockMerger merger = new BlockMerger();
+  private final SortedMap<Integer, List<EncodedBlock>> intactBlocks = new TreeMap<>();
+  private final List<SequenceRange> intactRanges = new ArrayList<>();
+
+  /** They contain all events of the damaged blocks, and those of other environments between. */
+  private final List<SequenceRange> damagedRanges = new ArrayList<>();
+
+  private FileSalvage(ShardFiles shard, DataFile file) {
+    this.shard = shard;
+    this.file = file;
+  }
+
+  static void salvageFile(ShardFiles shard, FileInfo info) throws IOException {
+    try (DataFile file = new DataFile(shard.openDirectory(), info)) {
+      // Another file's content under this name would have intact blocks too.
+      FileLabel label = file.findLabel().orElse(null);
+      if (label == null
+          || (label.content().equals(info.content())
+              && label.partition() == shard.partition()
+              && label.clusterId().equals(shard.getManifest().clusterId()))) {
+        new FileSalvage(shard, file).storeParts();
+      }
+    } catch (CorruptDataException | UnsupportedVersionException e) {
+      LOG.warn("Cannot use the blocks of a damaged file: {}", e.getMessage());
+    }
+  }
+
+  private void storeParts() throws IOException {
+    file.listEnvironmentIds().forEach(this::inspectEnvironment);
+    SequenceSet lost = new SequenceSet(damagedRanges).subtract(new SequenceSet(intactRanges));
+    SequenceSet usable =
+        shard
+            .getManifest()
+            .findMissingSequences()
+            .intersect(file.info().content().toSequences())
+            .subtract(lost);
+    for (SequenceRange range :
+        usable.ranges().stream()
+            .sorted(Comparator.comparingLong(each -> each.firstSequence() - each.endSequence()))
+            .limit(MAX_PART_COUNT)
+            .toList()) {
+      List<FileInfo> part = List.of(writePart(range));
+      shard.commitChange(part, manifest -> manifest.replaceFiles(List.of(), part));
+    }
+  }
+
+  private void inspectEnvironment(int environmentId) {
+    FileInfo.Content content = file.info().content();
+    List<EncodedBlock> blocks;
+    try {
+      blocks = file.listBlocks(BlockFilter.ofEnvironment(environmentId), EventFilter.ALL);
+    } catch (CorruptDataException _) {
+      damagedRanges.addAll(content.toSequences().ranges());
+      return;
+    }
+    long firstSequence = content.firstSequence();
+    for (EncodedBlock block : blocks) {
+      try {
+        encodeAgain(block);
+        intactRanges.addAll(block.readBatchAddresses().listRanges());
+        intactBlocks.computeIfAbsent(environmentId, _ -> new ArrayList<>()).add(block);
+      } catch (CorruptDataException | UnsupportedVersionException _) {
+        damagedRanges.add(new SequenceRange(firstSequence, block.endSequence()));
+      }
+      firstSequence = block.endSequence();
+    }
+  }
+
+  private FileInfo writePart(SequenceRange range) throws IOException {
+    FileInfo.Content whole = file.info().content();
+    try (PendingFile output = shard.createFile(0)) {
+      DataFileWriter writer = new DataFileWriter(output);
+      for (Map.Entry<Integer, List<EncodedBlock>> environment : intactBlocks.entrySet()) {
+        EventFilter kept = shard.getFilter(environment.getKey()).limitTo(range);
+        for (EncodedBlock block : kept.filterBlocks(environment.getValue())) {
+          byte[] encoded = encodeAgain(block);
+          writer.writeBlock(encoded, BlockHeader.parse(encoded), block.readBatchAddresses());
+        }
+        writer.endEnvironment(environment.getKey());
+      }
+      return writer.finishFile(
+          new FileInfo.Content(
+              range.firstSequence(), range.endSequence(), whole.level(), whole.arrivalTimeMs()));
+    }
+  }
+
+  /** Verifies the checksum of each value, and rebuilds the rest, such as the Bloom filters. */
+  private byte[] encodeAgain(EncodedBlock block) {
+    try {
+      merger.addBlock(Block.open(block.readEncoded()));
+      return merger.build();
+    } finally {
+      merger.reset();
+    }
+  }
+}
