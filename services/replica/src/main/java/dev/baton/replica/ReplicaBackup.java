@@ -17,6 +17,7 @@ import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.LocalDisk;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ManifestFile;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardDirectory;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.ShardRepair;
@@ -40,7 +41,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class ReplicaBackup {
   /** The files of a backup, which nothing changes while they are read. */
-  private record BackupSource(Path directory, FileSet files) implements ShardSource {
+  record BackupSource(Path directory, FileSet files) implements ShardSource {
     @Override
     public Manifest readManifest() {
       return files.manifest();
@@ -109,6 +110,7 @@ public final class ReplicaBackup {
       loadVerified(backup);
       fillShard(backup, latest, copies);
       requireComplete(backup, replicasDirectory);
+      requireNoFillableGap(backup.getManifest(), copies);
       FileMerger merger = new FileMerger();
       while (new ShardWriter(backup).eraseNextFile(merger)) {}
       new ShardRepair(backup).deleteRedundantFiles(backup.getManifest().checkpoint().sequence());
@@ -234,6 +236,18 @@ public final class ReplicaBackup {
       throws IOException {
     ShardRepair repair = new ShardRepair(shard);
     repair.skipTo(latest);
+    List<BatonException> failures = copyLackingEvents(repair, sources);
+    if (!shard.getManifest().isComplete() && !failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    repair.acceptGaps(latest.findGaps());
+    // Earlier gaps are filled only once no event is missing.
+    copyLackingEvents(repair, sources);
+  }
+
+  /** Returns the failures of single sources. */
+  private static List<BatonException> copyLackingEvents(
+      ShardRepair repair, List<? extends ShardSource> sources) throws IOException {
     repair.insertUnlistedFiles();
     List<BatonException> failures = new ArrayList<>();
     for (ShardSource source : sources) {
@@ -243,10 +257,16 @@ public final class ReplicaBackup {
         failures.add(e);
       }
     }
-    if (!shard.getManifest().isComplete() && !failures.isEmpty()) {
-      throw failures.getFirst();
+    return failures;
+  }
+
+  private static void requireNoFillableGap(Manifest backup, List<Peers.Copy> copies) {
+    for (Peers.Copy copy : copies) {
+      SequenceSet omitted = backup.findGaps().intersect(copy.manifest().findStoredSequences());
+      if (!omitted.isEmpty()) {
+        throw new UnavailableException("cannot copy sequences %s from %s".formatted(omitted, copy));
+      }
     }
-    repair.acceptGaps(latest.findGaps());
   }
 
   private static void requireComplete(ShardFiles backup, Path directory) {

@@ -7,13 +7,20 @@ import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.EpochBoundary;
+import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
 import dev.baton.metadata.registry.PartitionProgress;
+import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.LocalDisk;
+import dev.baton.replica.file.LogBlock;
 import dev.baton.replica.file.Manifest;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardRepair;
 import dev.baton.replica.file.ShardSource;
 import dev.baton.replica.file.ShardStorage;
+import dev.baton.replica.file.ShardWriter;
+import dev.baton.replica.file.UnsyncedFiles;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -68,6 +75,33 @@ class ShardFillTest {
             () -> ReplicaBackup.fillShard(shard, createManifest(1, 20), List.of(failing)))
         .hasMessageContaining("the peer stopped");
     assertThat(shard.getManifest().isComplete()).isFalse();
+  }
+
+  @Test
+  void fillsAnEarlierGapAlthoughTheSourceHasALaterOne() throws IOException {
+    ShardFiles source =
+        new ShardFiles(
+            new ShardStorage(
+                new LocalDisk(directory.resolve("source")), "test", FeatureGate.ALL_ENABLED),
+            0);
+    source.loadFiles();
+    new ShardRepair(source).skipTo(Checkpoint.START);
+    LogBlock block =
+        new LogBlock(new LoggedBatch(new Position(1, 0), 0, 0, TestEvents.createBatch(7, 0, 10)));
+    new ShardWriter(source)
+        .appendFiles(
+            UnsyncedFiles.writeBlocks(source, List.of(block), null, 0),
+            createManifest(1, 20).checkpoint(),
+            List.of());
+
+    try (FileSet files = source.acquireFiles()) {
+      ReplicaBackup.fillShard(
+          shard, files.manifest(), List.of(new ReplicaBackup.BackupSource(directory, files)));
+    } finally {
+      source.closeFiles();
+    }
+
+    assertThat(shard.getGaps()).isEqualTo(SequenceSet.of(10, 20));
   }
 
   /** Returns a manifest whose events are all in a gap. */
