@@ -33,6 +33,9 @@ findings, and a standby takes over at once if a second zone confirms its own. Th
 **Third cause.** With that version, one round still took 7.5 s: a *healthy* node found no quorum of bookies, 13 s after the previous round's loss had ended. In another run, `ss -ti`
 showed why that can happen: BBR paced a bookie connection at 368 kbit/s with 1.9 MB queued, 4 s after the loss. `BookieMonitor` now resets such a connection.
 
+**Fourth cause.** The next run had a round of 6.0 s, with an election of 4.8 s. One follower had timed out, and voted for the lossy leader again, just before the two agreed to avoid it.
+The other then ignored that vote until the avoidance expired, and both elected the lossy one. `GuardedQuorumPeer` now withdraws such a vote by starting a new round.
+
 **Cost.** Six more connections and 5 pings a second between ingest nodes that share a partition. A reset bookie must repair the entries that were queued. Without Linux's epoll, loss is not measured.
 
 **Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, `LossSamplerTest` and

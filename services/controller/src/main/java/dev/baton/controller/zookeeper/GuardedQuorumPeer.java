@@ -17,6 +17,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -45,6 +46,11 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   private record Avoidance(long memberId, long endMs) {}
 
+  /** Leaves ZooKeeper's election loop, which has no other way to withdraw a vote. */
+  private static final class WithdrawnVoteException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final MemberStateFile stateFile;
   private final VotingGuard guard;
   private final DurableSnapshotLog storage;
@@ -53,6 +59,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private volatile boolean hasResigned;
   private volatile Avoidance avoidance = new Avoidance(0, Long.MIN_VALUE);
   private long electionStartMs;
+  private boolean isVoting;
   private long lostLeaderId;
   private long exclusionEndMs = Long.MIN_VALUE;
 
@@ -209,9 +216,11 @@ final class GuardedQuorumPeer extends QuorumPeer {
       if (nowMs < exclusionEndMs) {
         voters.remove(lostLeaderId);
       }
-      Avoidance current = avoidance;
-      if (nowMs < Math.min(current.endMs(), electionStartMs + AVOIDANCE_MS)) {
-        voters.remove(current.memberId());
+      voters.removeIf(this::isAvoided);
+      if (isVoting
+          && getElectionAlg() instanceof FastLeaderElection election
+          && isAvoided(election.getVote().getId())) {
+        throw new WithdrawnVoteException();
       }
     }
     return voters;
@@ -234,7 +243,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
     electionStartMs = ThreadEventLoop.readMonotonicMs();
     Election election =
-        new ReconnectingElection(super.makeLEStrategy(), getQuorumCnxManager()::softHalt);
+        new ReconnectingElection(
+            withVoteWithdrawal(super.makeLEStrategy()), getQuorumCnxManager()::softHalt);
     return guard.isVerified()
         ? election
         : new Election() {
@@ -248,6 +258,45 @@ final class GuardedQuorumPeer extends QuorumPeer {
             election.shutdown();
           }
         };
+  }
+
+  private boolean isAvoided(long memberId) {
+    Avoidance current = avoidance;
+    return memberId == current.memberId()
+        && ThreadEventLoop.readMonotonicMs()
+            < Math.min(current.endMs(), electionStartMs + AVOIDANCE_MS);
+  }
+
+  /**
+   * Starts a new round if this member voted for another before it began to avoid it. The third
+   * would ignore that vote until the avoidance ends, and then both would elect the avoided member.
+   */
+  private Election withVoteWithdrawal(Election election) {
+    return new Election() {
+      @Override
+      public @Nullable Vote lookForLeader() throws InterruptedException {
+        while (true) {
+          isVoting = true;
+          try {
+            Vote vote = election.lookForLeader();
+            if (vote == null || !isAvoided(vote.getId())) {
+              return vote;
+            }
+            setPeerState(ServerState.LOOKING);
+          } catch (WithdrawnVoteException _) {
+            // The state is still LOOKING.
+          } finally {
+            isVoting = false;
+          }
+          LOG.info("Withdrawing the vote for the avoided member {}", avoidance.memberId());
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
   }
 
   /** Returns null after a shutdown, as ZooKeeper's own election does. */
