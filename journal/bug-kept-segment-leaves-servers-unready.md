@@ -9,3 +9,8 @@ A model testing the [fix for lost records](bug-abandon-misses-middle-record.md) 
 **Test.** `AvoidableLossTest.partlyLostSegmentIsDiscardedIfItsCopyHasAllThatIsNeeded`.
 
 In logfix-2, every node got SIGTERM just after an evacuation. The ingest nodes [waited for their copies](bug-graceful-stop-discards-records.md), and only the status said so, which needs a controller. They now log the reason too. No test checks that line.
+
+## A segment that a consumer still needs
+
+Its bookies stayed unready until that consumer had read it. A bookie now looks a lost entry up in the route, and skips a range that was abandoned. It still reports any loss after that range.
+`LostEntriesTest.bookiesAreReadyOnceTheLostRecordsOfAKeptSegmentAreAbandoned` shows it.

@@ -36,6 +36,22 @@ public final class LedgerTable {
     this.tombstones = DeletedLedgers.getTable(logCluster);
   }
 
+  /**
+   * Completes with the end of the range around {@code offset} that an operator has given up, if
+   * any.
+   */
+  public CompletableFuture<Optional<Long>> findAbandonedEnd(SegmentId id, long offset) {
+    return store
+        .readEntry(Tables.ROUTES, Table.formatKey(id.partition()))
+        .thenApply(entry ->
+            entry.flatMap(route -> route.value().findSegment(id)).stream()
+                .flatMap(segment -> segment.listLostRanges().stream())
+                .filter(range -> range.firstOffset() <= offset)
+                .map(range -> range.end().position().offset())
+                .filter(end -> offset < end)
+                .findFirst());
+  }
+
   public CompletableFuture<Optional<LedgerRecord>> readLedger(long ledgerId) {
     return store
         .readEntry(table, LedgerRecord.toKey(ledgerId))

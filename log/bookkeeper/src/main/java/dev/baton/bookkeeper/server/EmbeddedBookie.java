@@ -103,7 +103,7 @@ final class EmbeddedBookie implements Service {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
       peers = new BookieConnections(settings.logCluster(), cluster);
       bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus, disk.isStale());
-      repairer = new LedgerRepairer(name, ledgers, bookie, storage, guard, disk, peers);
+      repairer = new LedgerRepairer(name, ledgers, table, bookie, storage, guard, disk, peers);
       server =
           new BookieServer(
               configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);

@@ -7,6 +7,7 @@ import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.BookieStatus;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
+import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Futures;
 import dev.baton.metadata.TableCache;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -33,6 +35,7 @@ final class LedgerRepairer {
 
   private final String self;
   private final TableCache<LedgerRecord> ledgers;
+  private final LedgerTable table;
   private final GuardedBookie bookie;
   private final EntryStore storage;
   private final LedgerGuard guard;
@@ -62,6 +65,7 @@ final class LedgerRepairer {
   LedgerRepairer(
       String self,
       TableCache<LedgerRecord> ledgers,
+      LedgerTable table,
       GuardedBookie bookie,
       EntryStore storage,
       LedgerGuard guard,
@@ -69,6 +73,7 @@ final class LedgerRepairer {
       BookieConnections peers) {
     this.self = self;
     this.ledgers = ledgers;
+    this.table = table;
     this.bookie = bookie;
     this.storage = storage;
     this.guard = guard;
@@ -131,19 +136,28 @@ final class LedgerRepairer {
         && absentOffsets.getOrDefault(ledger.ledgerId(), Long.MAX_VALUE) < ledger.end();
   }
 
-  /** Names the entries that are still lost, and makes the pass verify the other ledgers again. */
+  /**
+   * Names the entries that are lost and not abandoned, and makes the pass verify the other ledgers
+   * again.
+   */
   private List<BookieStatus.LostEntry> recheckAbsentEntries(
       List<LedgerRecord> assigned, PeerEntrySource source) {
     List<BookieStatus.LostEntry> entries = new ArrayList<>();
     for (LedgerRecord ledger : assigned.stream().filter(this::lacksConfirmedEntry).toList()) {
       long offset = requireNonNull(absentOffsets.get(ledger.ledgerId()));
-      if (offset >= ledger.trimOffset()
+      Optional<Long> abandonedEnd =
+          table
+              .findAbandonedEnd(ledger.segment(), offset)
+              .exceptionally(_ -> Optional.empty())
+              .join();
+      if (abandonedEnd.isEmpty()
+          && offset >= ledger.trimOffset()
           && !storage.containsEntry(ledger.ledgerId(), offset)
           && source.readBatch(ledger, offset, offset + 1).isEmpty()) {
         entries.add(new BookieStatus.LostEntry(ledger.segment(), offset));
       } else {
         absentOffsets.remove(ledger.ledgerId());
-        verifiedEnds.put(ledger.ledgerId(), offset);
+        verifiedEnds.put(ledger.ledgerId(), abandonedEnd.orElse(offset));
       }
     }
     return entries;

@@ -13,10 +13,19 @@ import dev.baton.common.ExpectedFailure;
 import dev.baton.common.JsonFile;
 import dev.baton.common.Polling;
 import dev.baton.common.StoredFormat;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.LostRecordsException;
+import dev.baton.log.Position;
+import dev.baton.log.route.LostRange;
+import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
+import dev.baton.metadata.Table;
+import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeCondition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +122,40 @@ class LostEntriesTest extends BookieFaultFixture {
     awaitResult(otherStore.discardSegment(id));
     IntStream.range(0, 3).forEach(bookies::waitUntilReady);
     assertThat(awaitResult(otherStore.checkHealth())).noneMatch(HealthCheck::threatensRecords);
+  }
+
+  @Test
+  void bookiesAreReadyOnceTheLostRecordsOfAKeptSegmentAreAbandoned() throws IOException {
+    appendRecords(5);
+    awaitResult(appender.closeSegment());
+    for (int index = 0; index < 3; index++) {
+      bookies.stopBookie(index);
+      bookies.wipeDisk(index);
+    }
+    IntStream.range(0, 3).forEach(bookies::startBookie);
+    bookies.waitForCondition(0, NodeCondition.Kind.DAMAGE, "no log server has offset 0");
+
+    abandonBelow(2);
+    bookies.waitForCondition(0, NodeCondition.Kind.DAMAGE, "no log server has offset 2");
+    abandonBelow(5);
+
+    IntStream.range(0, 3).forEach(bookies::waitUntilReady);
+    assertThat(awaitResult(otherStore.checkHealth())).noneMatch(HealthCheck::threatensRecords);
+  }
+
+  private void abandonBelow(long offset) {
+    LostRange range =
+        new LostRange(0, 0, new Checkpoint(new Position(id.epoch(), offset), offset, 0));
+    Segment segment =
+        Segment.ofOpen(id, "blue", "ingest-1")
+            .withState(
+                new SegmentState.Abandoned(
+                    new Checkpoint(new Position(id.epoch(), 5), 5, 0), List.of(range)));
+    awaitResult(
+        bookies.metadata.updateEntry(
+            Tables.ROUTES,
+            Table.formatKey(id.partition()),
+            _ -> new Route(id.partition(), id.epoch() + 1, List.of(segment))));
   }
 
   @Test

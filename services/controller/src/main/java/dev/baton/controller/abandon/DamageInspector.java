@@ -161,6 +161,11 @@ record DamageInspector(
       return CompletableFuture.completedFuture(
           isLastRecordLost ? Optional.of(List.of()) : Optional.empty());
     }
+    // The servers do not report what an earlier command has given up.
+    long firstOffset =
+        segment.listLostRanges().stream()
+            .mapToLong(LostRange::firstOffset)
+            .reduce(offset, Math::min);
     return probe
         .stores()
         .useReader(
@@ -168,7 +173,9 @@ record DamageInspector(
             segment.id(),
             reader ->
                 CompletableFuture.supplyAsync(
-                    () -> new LostRangeScan(segment, reader).findRanges(offset, isLastRecordLost),
+                    () ->
+                        new LostRangeScan(segment, reader)
+                            .findRanges(firstOffset, isLastRecordLost),
                     Thread::startVirtualThread))
         .thenApply(ranges ->
             Optional.of(ranges)
