@@ -133,7 +133,7 @@ public final class ClusterAbandonment {
             damages.stream().flatMap(damage -> damage.listConsumerLosses().stream()).toList());
     if (isLossAccepted) {
       if (!damages.isEmpty() && !destinations.contains(name)) {
-        requireNoStartingServers(name);
+        requireStoppedServers(name);
       }
       unreachable.requireUninvolved(damages);
       LOG.warn("Abandoning log cluster {}: {}", name, report);
@@ -143,13 +143,14 @@ public final class ClusterAbandonment {
     return report;
   }
 
-  /** A broker that waits for its peers looks dead to Kafka's clients, whatever its disk holds. */
-  private void requireNoStartingServers(String name) {
-    List<String> startingNames = snapshots.get().listStartingServers(name);
-    if (!startingNames.isEmpty()) {
+  /** Without a quorum, the cluster looks dead whatever the disks of its other servers hold. */
+  private void requireStoppedServers(String name) {
+    List<String> liveNames =
+        snapshots.get().listLiveServers(name).stream().map(NodeObservation::name).toList();
+    if (!liveNames.isEmpty()) {
       throw new ConflictException(
-          "nothing was abandoned, because these servers of log cluster \"%s\" are still starting and may have its records: %s; resolve what baton status reports for them, or stop them to give their disks up"
-              .formatted(name, String.join(", ", startingNames)));
+          "nothing was abandoned, because log cluster \"%s\" has no quorum, but these servers may have its records: %s; start the others, if need be on empty disks, and resolve what baton status reports; or stop these to give their disks up"
+              .formatted(name, String.join(", ", liveNames)));
     }
   }
 

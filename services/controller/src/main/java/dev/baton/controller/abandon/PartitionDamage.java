@@ -150,6 +150,15 @@ record PartitionDamage(
     return listUnreplicatedRanges();
   }
 
+  /** Returns whether the memory of {@code nodeName} may hold lost events that a consumer needs. */
+  boolean mayBeRetainedOn(String nodeName) {
+    return !listConsumerLosses().isEmpty()
+        && route.segments().stream()
+            .anyMatch(segment ->
+                losses.containsKey(segment.id())
+                    && route.listWritersFrom(segment).contains(nodeName));
+  }
+
   boolean hasReplicaOn(String nodeName) {
     return readerSequences.containsKey(
         ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, nodeName));

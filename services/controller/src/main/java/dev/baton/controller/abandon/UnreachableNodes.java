@@ -60,13 +60,14 @@ final class UnreachableNodes {
             .toList();
     if (!names.isEmpty()) {
       throw new ConflictException(
-          "nothing was abandoned, because these nodes do not answer but may still be running: %1$s; a writer's further acks would be lost, and resends of a replica's events stored twice; reconnect them, or make sure that they have stopped and repeat the command with --assume-stopped %1$s"
+          "nothing was abandoned, because these nodes do not answer but may still be running: %1$s; a writer's retained events and further acks would be lost, and resends of a replica's events stored twice; reconnect them, or make sure that they have stopped and repeat the command with --assume-stopped %1$s"
               .formatted(String.join(",", names)));
     }
   }
 
   private static boolean isInvolved(String nodeName, PartitionDamage damage) {
-    return (damage.isCurrentSegmentLost()
+    return damage.mayBeRetainedOn(nodeName)
+        || (damage.isCurrentSegmentLost()
             && damage.route().listWritersFrom(damage.route().currentSegment()).contains(nodeName))
         || (damage.hasReplicaOn(nodeName) && !damage.listUnreplicatedRanges().isEmpty());
   }

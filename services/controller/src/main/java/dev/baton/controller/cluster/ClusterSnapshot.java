@@ -9,7 +9,6 @@ import dev.baton.metadata.registry.Demotion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
-import dev.baton.node.NodeStatus;
 import dev.baton.node.PartitionStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,12 +107,11 @@ public record ClusterSnapshot(
         .anyMatch(HealthCheck::threatensRecords);
   }
 
-  /** Returns the servers of {@code logCluster} that answer, but do not serve their disks yet. */
-  public List<String> listStartingServers(String logCluster) {
+  /** Returns the servers of {@code logCluster} that answer the controller. */
+  public List<NodeObservation> listLiveServers(String logCluster) {
     return nodes.values().stream()
         .filter(node -> logCluster.equals(node.info().logCluster()))
-        .filter(node -> !node.isDown() && node.hasPhase(NodeStatus.Phase.STARTING))
-        .map(NodeObservation::name)
+        .filter(node -> !node.isDown())
         .toList();
   }
 

@@ -1,6 +1,8 @@
 package dev.baton.controller.status;
 
 import dev.baton.controller.cluster.ClusterSnapshot;
+import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.node.NodeStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -30,7 +32,11 @@ record OutageAdvisor(ClusterSnapshot snapshot, ToLongFunction<String> outageDura
     if (outageDurationsMs.applyAsLong(logCluster) < RECOVERY_TIMEOUT_MS) {
       return Optional.empty();
     }
-    List<String> startingNames = snapshot.listStartingServers(logCluster);
+    List<String> startingNames =
+        snapshot.listLiveServers(logCluster).stream()
+            .filter(node -> node.hasPhase(NodeStatus.Phase.STARTING))
+            .map(NodeObservation::name)
+            .toList();
     return Optional.of(
         startingNames.isEmpty()
             ? "restore it; only if it cannot return, run baton log-cluster abandon " + logCluster

@@ -29,6 +29,7 @@ import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeStatus;
 import dev.baton.transport.rpc.ConnectionRefusedException;
 import dev.baton.transport.rpc.RpcClient;
 import dev.baton.transport.rpc.RpcMethod;
@@ -219,6 +220,28 @@ class AvoidableLossTest {
     cluster.setSilence("blue-1", 60_000);
     abandonBlue(true);
     assertThat(commands).hasSize(1);
+  }
+
+  @Test
+  void refusesWhileOneLogServerRunsWithoutAQuorum() {
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+    cluster.addStartingServer("blue-1", "blue");
+    cluster.setStatus("blue-1", NodeStatus.Phase.RUNNING, List.of());
+
+    assertThatThrownBy(() -> abandonBlue(true)).hasMessageContaining("its records: blue-1;");
+    assertThat(commands).isEmpty();
+  }
+
+  @Test
+  void refusesWhileASilentIngestNodeMayRetainAnEndedSegment() {
+    cluster.evacuatePartition(0, "green");
+    cluster.failLogCluster("blue");
+    cluster.setSilence("ingest-1", 60_000);
+    callFailures.put("ingest-1", new UnavailableException("timed out"));
+
+    assertThatThrownBy(() -> abandonBlue(true)).hasMessageEndingWith("--assume-stopped ingest-1");
+    assertThat(getFirstSegment().isAbandoned()).isFalse();
   }
 
   @Test

@@ -247,6 +247,16 @@ class AbandonmentTest {
   /** A replica has stored the batch, but every process that knew its ID has restarted. */
   @Test
   void resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted() {
+    assertFlushedBatchIsRecognized(List.of("query-0"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K13", message = "batches after the gap")
+  void resendIsRecognizedIfItsReplicaWasAssumedToHaveStopped() {
+    assertFlushedBatchIsRecognized(List.of());
+  }
+
+  private static void assertFlushedBatchIsRecognized(List<String> readers) {
     Simulation simulation = new Simulation(1);
     SimulatedCluster cluster =
         new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
@@ -265,13 +275,7 @@ class AbandonmentTest {
     sendAbandonment(
         cluster,
         new Abandonment(
-            cluster.getCurrentSegment(0).id(),
-            1,
-            RESUME_SEQUENCE,
-            "green",
-            2,
-            null,
-            List.of("query-0")));
+            cluster.getCurrentSegment(0).id(), 1, RESUME_SEQUENCE, "green", 2, null, readers));
     List.of(1, 2).forEach(number -> appendBatch(simulation, log, number));
 
     assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
