@@ -17,3 +17,6 @@ This also covers a part of [K13](bug-batch-ids-end-with-process.md). Both were d
 It has a test in `AbandonmentTest` that is expected to fail.
 
 - **K2**, if the operator is wrong or a firewall rejects the connection. Only the writer could prevent that, by not acking while it hears no controller and no standby. It cannot tell that from their failure, in which ingest is promised to continue.
+
+The writer's side of the cut is in the same state whether the other side has crashed or has abandoned it, so it acks in both cases or in neither. The other side gets the same refusal or silence from a dead writer and a hidden one, so the command proceeds in both cases or in neither.
+A fix must therefore give up either ingest without controllers, or `abandon` for a writer that never returns. Leases from the standbys only move the question to a standby behind the same cut.

@@ -15,3 +15,8 @@ would then share it at every export.
 resource without a process (connectors-9). It stays, under K12: the same bytes can be a second process's export, and a loss is worse than a duplicate. The resource's keys are read once more until the request is known to identify itself.
 
 **Test.** `BatchIdentityTest.dataPointNeedsATimeAndASenderAndADeltaAnInterval`.
+
+## Why K12 has no fix
+
+One process sends an export, loses the reply and sends it again; or two processes send equal exports, and the first exits before its reply. Behind a collector or a load balancer, Baton gets the same bytes at the same times, and must count one in the first run and two in the second.
+Only the sender can tell them apart, with a key or an instance ID. Recognizing a resend after any delay would need every ID for ever.

@@ -10,3 +10,5 @@ Found by a model reviewing deduplication.
 another dataset's batch, and drop real events again.
 
 **Test.** `BatchIdentityTest.datasetHeaderDistinguishesRequestsBeforeFinalization`.
+
+The proof: an old node stores the same batch under the same ID, whichever dataset the header names. A new node that then gets this body for dataset A sees the same log whether the first request named A, and this is a resend, or named B, and this is new.

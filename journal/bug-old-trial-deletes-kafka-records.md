@@ -15,3 +15,7 @@ before such a switch.
 ## Test
 
 `UpgradeIT.preflightWithIngestNodesOfFeatureLevel2KeepsAStoppedConsumersRecordsOnKafka`. The rolling upgrade from `6ae9c69` runs on Kafka again.
+
+## What remains
+
+If both the leading controller and the ingest node run `6ae9c69`, no later code decides anything: the broker gets the same request as for a legitimate trim. Only the order of the upgrade avoids that.

@@ -17,3 +17,8 @@ The other half, a reassignment in which one zone acks alone, is now refused with
 ## Test
 
 `UsersClusterTest.aFenceCouldDetectTheLossOfTheLatestConfirmedRecord` is expected to fail. It shows the unrecorded end, and no election.
+
+## Why no other option exists
+
+Compare a run in which the writer's last append was acked, and Kafka then lost it, with one in which the writer crashed before that append. Kafka and every surviving Baton process can be in the same state in both, unless the ack waited for a second store.
+Such a store detects the loss, but prevents it only if it holds the record, and is then a second log.
