@@ -7,6 +7,8 @@ Fault runs showed K13, and a model testing the operator's tools found operator-8
 **Fix.** Before a flush commits, `FlushedBatchIds` syncs its IDs to a file of their own. `abandon`, backups and restores get them with those in memory.
 Putting them in the data files would have carried them through every merge, although they expire in 16 minutes. A node serves an ID only if its manifest has the events, because a crash between the two writes would otherwise make the writer drop the resend of a lost batch.
 
+A stopped query node cannot offer its IDs, nor a flush that it had not published, so `abandon` now refuses until it runs or `--assume-stopped` names it (`AvoidableLossTest`).
+
 **Cost.** Two more fsyncs per flush, in parallel with its writing, and 17 bytes per batch for 16 minutes. A failed write is only logged. A replica that is copied from its peer does not get these files.
 
 **Tests.** `AbandonmentTest.resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted` and `BatchIdFilesTest`. Their expected failures had no replica that flushed, so both gained that step.

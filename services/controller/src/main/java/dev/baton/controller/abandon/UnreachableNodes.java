@@ -24,6 +24,9 @@ final class UnreachableNodes {
 
   private final Map<String, CompletableFuture<Boolean>> mayBeRunning = new TreeMap<>();
 
+  /** The nodes that are not running, except those that the operator has named. */
+  private final List<String> absentNames;
+
   /** Starts to probe the nodes that are down, except {@code stoppedNames}. */
   UnreachableNodes(RpcClient rpc, ClusterSnapshot snapshot, List<String> stoppedNames) {
     for (String name : stoppedNames) {
@@ -32,6 +35,11 @@ final class UnreachableNodes {
             "assume_stopped names \"" + name + "\", which is not a registered node");
       }
     }
+    absentNames =
+        snapshot.nodes().values().stream()
+            .filter(node -> !node.isRunning() && !stoppedNames.contains(node.name()))
+            .map(NodeObservation::name)
+            .toList();
     for (NodeObservation node : snapshot.nodes().values()) {
       if (node.isDown() && !stoppedNames.contains(node.name())) {
         // Only the outcome of the connection counts, so any method serves.
@@ -63,12 +71,32 @@ final class UnreachableNodes {
           "nothing was abandoned, because these nodes do not answer but may still be running: %1$s; a writer's retained events and further acks would be lost, and resends of a replica's events stored twice; reconnect them, or make sure that they have stopped and repeat the command with --assume-stopped %1$s"
               .formatted(String.join(",", names)));
     }
+    requireRunningReplicas(damages);
+  }
+
+  /**
+   * A stopped replica may have a flush that it has not published, and the only copy of batch IDs.
+   */
+  private void requireRunningReplicas(List<PartitionDamage> damages) {
+    List<String> names =
+        absentNames.stream()
+            .filter(name -> damages.stream().anyMatch(damage -> mayHaveLostEvents(name, damage)))
+            .toList();
+    if (!names.isEmpty()) {
+      throw new ConflictException(
+          "nothing was abandoned, because these query nodes are not running, and resends of the events on their disks could be stored twice: %1$s; start them, or if they cannot return, repeat the command with --assume-stopped %1$s"
+              .formatted(String.join(",", names)));
+    }
+  }
+
+  private static boolean mayHaveLostEvents(String nodeName, PartitionDamage damage) {
+    return damage.hasReplicaOn(nodeName) && !damage.listUnreplicatedRanges().isEmpty();
   }
 
   private static boolean isInvolved(String nodeName, PartitionDamage damage) {
     return damage.mayBeRetainedOn(nodeName)
         || (damage.isCurrentSegmentLost()
             && damage.route().listWritersFrom(damage.route().currentSegment()).contains(nodeName))
-        || (damage.hasReplicaOn(nodeName) && !damage.listUnreplicatedRanges().isEmpty());
+        || mayHaveLostEvents(nodeName, damage);
   }
 }

@@ -201,8 +201,13 @@ class AvoidableLossTest {
 
     if (isConnectionRefused) {
       callFailures.put(nodeName, new ConnectionRefusedException("Connection refused"));
+    }
+    if (isConnectionRefused && nodeName.startsWith("ingest")) {
       abandonBlue(true);
     } else {
+      // A stopped replica returns with its disk.
+      assertThatThrownBy(() -> abandonBlue(true))
+          .hasMessageEndingWith("--assume-stopped " + nodeName);
       abandonBlue(true, nodeName);
     }
     assertThat(commands).hasSize(1);
