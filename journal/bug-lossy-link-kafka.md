@@ -12,4 +12,4 @@ enough pings prompt, and the first relay between the ingest nodes came after 10 
 **Cost.** One zone's brokers lead everything until 30 s after the loss. Each voter keeps an admin client, and sends 20 pings a second. It needs feature level 4 and three zones.
 A user's own cluster is not covered, because Baton has no right to reassign its partitions.
 
-**Tests.** `LeaderOrderTest` and `LossSamplerTest`. The calls to Kafka were checked only with the finder's script, in which the leaders moved within about 2 s.
+**Tests.** `PartialFailureTest.linkThatLosesPacketsIsRelayedUntilTheLossEnds`, `LeaderOrderTest` and `LossSamplerTest`. The calls to Kafka were checked only with the finder's script, in which the leaders moved within about 2 s.

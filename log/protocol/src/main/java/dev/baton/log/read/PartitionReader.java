@@ -146,6 +146,8 @@ public final class PartitionReader implements PartitionCursor {
       advanceWithoutReading();
     } else if (hasEpochEnded()) {
       fetcher.hedgeIfSlow();
+    } else {
+      fetcher.hedgeIfStalled();
     }
     long nowMs = loop.monotonicMs();
     long freshAsOfMs = tails.updateFreshness(prefix.checkpoint().position());

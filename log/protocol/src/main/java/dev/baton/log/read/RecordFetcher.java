@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class RecordFetcher {
   private static final long HEDGE_DELAY_MS = 1_000;
 
+  /** Above a log cluster's own failover time, because the writer's CPU is needed for appends. */
+  private static final long OPEN_SEGMENT_HEDGE_DELAY_MS = 2_500;
+
+  /** For how long an open segment is read from its writer before its log cluster is tried again. */
+  private static final long OPEN_SEGMENT_BYPASS_MS = 10_000;
+
   private enum Source {
     LOG_CLUSTER,
     COPY,
@@ -41,8 +47,10 @@ final class RecordFetcher {
   private final ReadPipeline pipeline;
   private @Nullable Fetch latest;
 
-  /** The ended segment whose last read another source answered before its log cluster. */
+  /** The segment whose last read another source answered before its log cluster. */
   private @Nullable SegmentId bypassedSegment;
+
+  private long bypassStartMs;
 
   RecordFetcher(ReaderContext context, SegmentChain chain, int maxBytes) {
     this.context = context;
@@ -59,6 +67,10 @@ final class RecordFetcher {
 
   CompletableFuture<List<SegmentRecord>> fetchRecords(
       Segment segment, long fromOffset, long endOffset, boolean isCatchingUp) {
+    if (segment.end() == null
+        && context.loop().monotonicMs() - bypassStartMs >= OPEN_SEGMENT_BYPASS_MS) {
+      bypassedSegment = null;
+    }
     Fetch fetch = new Fetch(segment, fromOffset, endOffset, isCatchingUp);
     latest = fetch;
     fetch.tryNextSource();
@@ -74,6 +86,18 @@ final class RecordFetcher {
 
   void releaseMemory() {
     pipeline.discardReads();
+  }
+
+  /**
+   * Like {@link #hedgeIfSlow}, for an open segment. Kafka serves reads only from a partition's
+   * leader, which one cut link can hide from this process while appends continue.
+   */
+  void hedgeIfStalled() {
+    if (latest != null
+        && !latest.isCatchingUp
+        && context.loop().monotonicMs() - latest.lastStartMs >= OPEN_SEGMENT_HEDGE_DELAY_MS) {
+      latest.tryNextSource();
+    }
   }
 
   private final class Fetch {
@@ -165,7 +189,10 @@ final class RecordFetcher {
         // A reader permits one call at a time, and its call may still be outstanding.
         chain.disconnectBelow(segment.id().epoch() + 1);
       }
-      bypassedSegment = source != Source.LOG_CLUSTER && segment.end() != null ? segment.id() : null;
+      if (!segment.id().equals(bypassedSegment)) {
+        bypassStartMs = context.loop().monotonicMs();
+      }
+      bypassedSegment = source == Source.LOG_CLUSTER ? null : segment.id();
       latest = null;
       result.complete(records);
     }

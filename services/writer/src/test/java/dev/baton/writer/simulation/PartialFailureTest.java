@@ -3,6 +3,7 @@ package dev.baton.writer.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.Checkpoint;
+import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
 import dev.baton.log.route.Segment;
 import dev.baton.log.simulation.Impairment;
@@ -12,6 +13,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeHealth;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +119,53 @@ class PartialFailureTest {
   }
 
   @Test
+  void readerThatIsCutOffFromTheLogStaysFresh() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(List.of("ingest-1"), 200);
+      // The writer keeps records in memory only for registered consumers.
+      scenario.workload.consumers().forEach(consumer -> consumer.setCommitProbability(0));
+      SimulatedCluster.Node reader = scenario.cluster.getNode("reader-0");
+      AtomicLong freshAsOfMs = new AtomicLong();
+      trackFreshness(
+          reader, reader.log().openCursor(Scenario.PARTITION, Checkpoint.START), freshAsOfMs);
+      scenario.simulation.advanceTime(3_000);
+      scenario.network.cutLink("reader-0", "blue");
+
+      assertThat(
+              scenario.simulation.advanceUntil(
+                  60_000, () -> freshAsOfMs.get() < scenario.simulation.nowMs() - 4_000))
+          .as("the reader was over 4 s behind")
+          .isFalse();
+      scenario.network.healLinks();
+    });
+  }
+
+  @Test
+  void linkThatLosesPacketsIsRelayedUntilTheLossEnds() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(List.of("ingest-1"), 200);
+      // The stalls are so short that some pings are prompt.
+      for (long delayMs = 0; delayMs < FAULT_MS; delayMs += 310) {
+        scenario.simulation.schedule(
+            delayMs, () -> scenario.network.stallLink("ingest-1", "ingest-0", 300));
+      }
+      NodeHealth health = scenario.cluster.getNode("ingest-1").health();
+      scenario.simulation.advanceTime(4_000);
+
+      for (int step = 0; step < 150; step++) {
+        scenario.simulation.advanceTime(100);
+        assertThat(health.listConditions())
+            .map(NodeCondition::message)
+            .contains("reaches ingest-0 only through a relay");
+      }
+      scenario.simulation.advanceTime(10_000);
+
+      assertThat(health.listConditions()).isEmpty();
+      assertThat(scenario.getEpoch()).isEqualTo(1);
+    });
+  }
+
+  @Test
   void demotedWriterThatCannotHandOverIsTakenOver() {
     Scenario.runScript(scenario -> {
       scenario.network.cutLink("ingest-0", SimulatedMetadata.HOST);
@@ -190,5 +239,17 @@ class PartialFailureTest {
     scenario.network.addImpairment(
         Impairment.ofDelay(links, scenario.simulation.nowMs() + FAULT_MS, delayMs));
     scenario.simulation.advanceTime(FAULT_MS - 1);
+  }
+
+  private static void trackFreshness(
+      SimulatedCluster.Node node, PartitionCursor cursor, AtomicLong freshAsOfMs) {
+    node.process()
+        .onCompletion(
+            cursor.readNext(),
+            result -> {
+              freshAsOfMs.set(node.process().toSimulationTime(result.freshAsOfMs()));
+              trackFreshness(node, cursor, freshAsOfMs);
+            },
+            _ -> {});
   }
 }
