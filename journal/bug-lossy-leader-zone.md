@@ -36,7 +36,9 @@ showed why that can happen: BBR paced a bookie connection at 368 kbit/s with 1.9
 **Fourth cause.** The next run had a round of 6.0 s, with an election of 4.8 s. One follower had timed out, and voted for the lossy leader again, just before the two agreed to avoid it.
 The other then ignored that vote until the avoidance expired, and both elected the lossy one. `GuardedQuorumPeer` now withdraws such a vote by starting a new round.
 
+In all these runs, the lossy ingest node passed `/readyz` for 4 to 12 s, and then flapped. It now fails the check once both other zones blame only its zone (`ReadinessTest`).
+
 **Cost.** Six more connections and 5 pings a second between ingest nodes that share a partition. A reset bookie must repair the entries that were queued. Without Linux's epoll, loss is not measured.
 
 **Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, `LossSamplerTest` and
-`FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. No test covers the reset itself.
+`FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. No test covers the reset itself, or the fourth cause.

@@ -91,6 +91,12 @@ public final class LossProbe {
         .map(Report::lossyPeers);
   }
 
+  /** Like {@link #findReport}, but returns the latest report whatever its age and its link. */
+  public List<String> getLatestReport(String name) {
+    Peer peer = peers.get(name);
+    return peer == null ? List.of() : peer.report.lossyPeers();
+  }
+
   /** Returns the peers that answer over an intact link, and report heavy loss to {@code name}. */
   public List<String> listReporters(String name) {
     return peers.keySet().stream()

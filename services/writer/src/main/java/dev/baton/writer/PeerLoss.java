@@ -18,6 +18,9 @@ final class PeerLoss {
   private boolean isThisNodeLossy;
   private boolean hasLossyLink;
 
+  /** Any thread reads. */
+  private volatile List<String> readinessProblems = List.of();
+
   PeerLoss(SupervisorContext host, NodeContext node) {
     this.host = host;
     this.probe =
@@ -26,6 +29,7 @@ final class PeerLoss {
             node.rpc(),
             host.loop()::monotonicMs);
     node.health().addConditionSource(probe::listConditions);
+    node.health().addLinkCheck(() -> readinessProblems);
   }
 
   void pingPeers(Set<String> nodeNames) {
@@ -36,6 +40,11 @@ final class PeerLoss {
     List<String> lossyPeers = probe.listLossyPeers();
     lossyNodes = lossyPeers.stream().filter(this::isReportedFromAnotherZone).toList();
     isThisNodeLossy = lossyPeers.stream().map(host::getZone).distinct().count() > 1;
+    readinessProblems =
+        lossyPeers.stream().filter(this::reportsOnlyThisZone).map(host::getZone).distinct().count()
+                > 1
+            ? List.of("heavy packet loss to two other zones, which have none to each other")
+            : List.of();
     hasLossyLink =
         !lossyPeers.isEmpty()
             || nodeNames.stream()
@@ -59,6 +68,15 @@ final class PeerLoss {
   /** Returns whether any link of this node or of a peer loses packets. */
   boolean hasLossyLink() {
     return hasLossyLink;
+  }
+
+  /** If all links lose packets, no node is better than this one, and all must stay ready. */
+  private boolean reportsOnlyThisZone(String peer) {
+    return probe.getLatestReport(peer).stream()
+        .map(host::getZone)
+        .distinct()
+        .toList()
+        .equals(List.of(host.getZone(host.nodeName())));
   }
 
   private boolean isReportedFromAnotherZone(String nodeName) {

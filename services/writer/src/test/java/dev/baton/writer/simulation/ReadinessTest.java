@@ -42,6 +42,29 @@ class ReadinessTest {
     });
   }
 
+  @Test
+  void nodeThatLosesPacketsToBothZonesStaysUnreadyUnlessAllLinksDo() {
+    Scenario.runScript(scenario -> {
+      stallRepeatedly(scenario, "ingest-2", "ingest-0");
+      stallRepeatedly(scenario, "ingest-2", "ingest-1");
+      scenario.simulation.advanceTime(4_000);
+      for (int step = 0; step < 50; step++) {
+        assertThat(listUnreadyNodes(scenario)).containsExactly("ingest-2");
+        scenario.simulation.advanceTime(100);
+      }
+
+      stallRepeatedly(scenario, "ingest-0", "ingest-1");
+      scenario.simulation.advanceTime(4_000);
+      assertThat(listUnreadyNodes(scenario)).isEmpty();
+    });
+  }
+
+  private static void stallRepeatedly(Scenario scenario, String source, String target) {
+    for (long delayMs = 0; delayMs < 15_000; delayMs += 260) {
+      scenario.simulation.schedule(delayMs, () -> scenario.network.stallLink(source, target, 250));
+    }
+  }
+
   private static List<String> listUnreadyNodes(Scenario scenario) {
     return scenario.cluster.ingestNames().stream()
         .filter(name -> scenario.cluster.getNode(name).health().hasFailedLinks())
