@@ -15,3 +15,7 @@ compare it. An existing consumer gets its ID at its first start after the finali
 A graceful stop now also publishes the last commit. Without that, `abandon` counted up to a second of committed events as lost.
 
 **Tests.** `ExactlyOnceConsumerTest.refusesARemovedConsumerWhoseNameIsRegisteredAgain`, `stopsIfAnotherOutputTakesItsNameDuringACommit` and `publishesItsLastCommitWhenItStops`.
+
+**storefix-10 stays open.** Letting a checkpoint without an ID adopt the registration's would accept such a backup. But that checkpoint has the same content as one of an output that
+was removed before the finalization, which would then share the registration and lose events again. The refusal loses nothing.
+`resumesFromFilesThatPrecedeTheFinalization` is expected to fail.

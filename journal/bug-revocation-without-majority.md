@@ -22,3 +22,6 @@ With most query nodes down, a revocation answers 503 until they return or are re
 ## Test
 
 `KeyPropagationTest`.
+
+`KeyLeaseTest.majorityThatIsCutOffRefusesAKeyThatWasRevokedMeanwhile` shows what remains, and is expected to fail. Its nodes receive exactly the messages of
+`keysStayValidWhileAMajorityKnowsNoChange`, so no change can pass both.

@@ -2,11 +2,13 @@ package dev.baton.consumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.block.BlockBuilder;
 import dev.baton.common.ConflictException;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.Versioned;
@@ -245,6 +247,26 @@ class ExactlyOnceConsumerTest {
     }
     assertThat(Files.readAllLines(output)).hasSize(sentCount);
     assertRemovedOutputIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storefix-10", message = "registered with another output")
+  void resumesFromFilesThatPrecedeTheFinalization() throws Exception {
+    Path checkpointFile = output.resolveSibling("events.jsonl.checkpoint");
+    settings = settings.withFeatureLevel(3);
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+    byte[] events = Files.readAllBytes(output);
+    byte[] checkpoint = Files.readAllBytes(checkpointFile);
+    settings = settings.withFeatureLevel(4);
+    sendBatches(1);
+    consumeToFile(1, Crash.NONE);
+
+    Files.write(output, events);
+    Files.write(checkpointFile, checkpoint);
+
+    assertThatCode(() -> consumeToFile(1, Crash.NONE)).doesNotThrowAnyException();
+    assertThat(Files.readAllLines(output)).hasSize(sentCount);
   }
 
   @Test

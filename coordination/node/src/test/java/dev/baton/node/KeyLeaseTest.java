@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.baton.common.BatonException;
 import dev.baton.common.Conditions;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Secrets;
 import dev.baton.common.UnavailableException;
@@ -65,6 +66,25 @@ class KeyLeaseTest {
     nodes.stopNode("query-3");
     try (var _ = startRenewals(local)) {
       assertThat(authenticateKey(local, "read", ApiKey.Kind.READ)).isEqualTo(SHOP);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K40", message = "the refusal of the revoked key")
+  void majorityThatIsCutOffRefusesAKeyThatWasRevokedMeanwhile() {
+    KeyAuthenticator local = startAuthenticator("query-1");
+    startAuthenticator("query-2");
+    startAuthenticator("query-3");
+    nodes.stopNode("query-3");
+    stores
+        .get("query-3")
+        .updateEntry(Tables.ENVIRONMENTS, "1", _ -> SHOP.withKeys(List.of()))
+        .join();
+
+    try (var _ = startRenewals(local)) {
+      assertThat(catchThrowable(() -> authenticateKey(local, "read", ApiKey.Kind.READ)))
+          .as("the refusal of the revoked key")
+          .isNotNull();
     }
   }
 

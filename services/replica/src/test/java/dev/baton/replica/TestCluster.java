@@ -137,6 +137,11 @@ public final class TestCluster implements RpcClient {
     return deletion;
   }
 
+  public void removeDeletion(String key) {
+    long version = metadata.readEntry(Tables.DELETIONS, key).join().orElseThrow().version();
+    metadata.commit(List.of(Tables.DELETIONS.delete(key, version))).join();
+  }
+
   public void removeNode(String name) {
     long version = metadata.readEntry(Tables.NODES, name).join().orElseThrow().version();
     metadata.commit(List.of(Tables.NODES.delete(name, version))).join();

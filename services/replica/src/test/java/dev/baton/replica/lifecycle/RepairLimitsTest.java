@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.common.ExpectedFailure;
 import dev.baton.replica.History;
 import dev.baton.replica.TestEvents;
+import dev.baton.replica.file.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** Repairs for which a source or space is scarce. */
@@ -83,6 +85,47 @@ class RepairLimitsTest extends ReplicaScenario {
       assertThat(readHistory(node, ENVIRONMENT)).isEqualTo(new History(0, List.of()));
       assertThat(readEvents(node, 0, ENVIRONMENT - 1)).hasSize(5);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tools-4", message = "the events of the surviving replica")
+  void replicasAgreeAfterARestoreOfMetadataThatLacksADeletion() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    appendAndTrim();
+    SimulatedDisk backup = nodes.getLast().disk.copyDisk();
+    String key =
+        cluster
+            .deleteEvents(ENVIRONMENT, TestEvents.getDataset(0).toLowerCase(Locale.ROOT), 5)
+            .key();
+    simulation.advanceTime(20_000);
+
+    nodes.forEach(SimulatedQueryNode::stopProcess);
+    cluster.removeDeletion(key);
+    nodes.getLast().disk = backup;
+    nodes.forEach(SimulatedQueryNode::startProcess);
+    simulation.advanceTime(60_000);
+
+    assertThat(readEvents(nodes.getFirst()))
+        .as("the events of the surviving replica")
+        .isEqualTo(readEvents(nodes.getLast()));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K11", message = "Expected size: 5 but was: 0")
+  void acceptedLossKeepsTheBlocksOfAFileWithADamagedDirectory() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendAndTrim();
+
+    restartNode(
+        node,
+        () -> {
+          byte[] bytes = node.disk.readFile(0, "1.data");
+          bytes[bytes.length - 10] ^= 1;
+          node.disk.writeFile(0, "1.data", bytes);
+          requestLossAcceptance(node);
+        });
+
+    assertThat(readEvents(node)).hasSize(5);
   }
 
   private static void flipFirstByte(SimulatedQueryNode node) {
