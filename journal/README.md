@@ -217,3 +217,22 @@ code of its time, so some names in it no longer exist.
 - [tools-4: after a restore, the repetition of a lost deletion got 404](bug-repeated-deletion-after-restore.md)
 - [tools-7: After a query node's outage, a size limit erased newer events and kept older ones](bug-backlog-date-erases-newer-events.md)
 - [tools-8: the status was healthy after `node remove` of a controller](bug-controller-removed.md)
+- [`abandon` gave up the records of brokers that waited for a peer](bug-abandon-ignores-waiting-brokers.md)
+- [admin-2: an updated backup omitted the events that had filled its gap](bug-backup-skips-filled-gap.md)
+- [K13, operator-8: a replica kept a batch, but not its ID](bug-batch-ids-end-with-process.md)
+- [core-1: read errors of over 10 s made two bookies give up intact disks](bug-bookies-give-up-unreadable-files.md)
+- [core-4: readers that were ahead of the replicas got a resend twice](bug-consumer-reads-lost-batch-twice.md)
+- [K11: one flipped bit in an only copy turned the whole file into a gap](bug-damaged-file-loses-intact-blocks.md)
+- [record-2, K58: No election ended until long after a network cut](bug-election-after-cut.md)
+- [record-1: after `abandon`, a replica answered without events that its peer had](bug-gap-hides-surviving-events.md)
+- [K55: writers that cannot reach each other each admit the whole quota](bug-isolated-writers-exceed-quota.md)
+- [coverage-1: Packet loss on one link held Kafka's partitions](bug-lossy-link-kafka.md)
+- [tenants-3: one environment filled a partition's deduplication window](bug-one-environment-fills-window.md)
+- [K30, K31, logfix-2: waits whose only alternative is a loss](bug-partitions-wait-for-nodes.md)
+- [record-3: One cut link made a query node fail queries on Kafka](bug-reader-cut-from-kafka.md)
+- [datafix-1: After a restore, the resend of a damaged batch is acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
+- [admin-1: a restore dropped a query node that was added later, and a size limit erased the history](bug-restore-ignores-added-node.md)
+- [senders-4: Rules differed from the manual at boundaries](bug-rule-boundary-cases.md)
+- [K45, O7, K53, K54: Time bounds that were not repeated or not tried](bug-slow-machine.md)
+- [O9: A healthy ingest node failed `/readyz` after another zone's fault](bug-unready-during-election.md)
+- [Fixes that are written but not applied](pending-fixes.md)

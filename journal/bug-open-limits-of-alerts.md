@@ -5,8 +5,8 @@
 ## opsfix-3: A new trigger fired on a partial window
 
 Only counts and sums waited for a whole window. Now every calculation has the bounds within which more events could move it, and a formula
-combines those by interval arithmetic. The earlier test of the operands' extremes was unsound for a formula that is not monotonic, and took sums
-for increasing although values may be negative. **Cost:** a new or restarted trigger on a sum, an average, a percentile or a ratio cannot fire for one
+combines those by interval arithmetic. The earlier test of the operands' extremes was unsound for a formula that is not monotonic. Making sums wait too, because values may be negative,
+was undone: `JobsIT` showed that a high sum over a long window then misses its alert. That case is open (`KnownAlertIssuesTest`). **Cost:** a new or restarted trigger on an average, a percentile or a ratio cannot fire for one
 `time_range`, and is `incomplete` meanwhile. **Test:** `PartialWindowTest`. Six older test classes relied on the early firing in their set-up.
 
 ## K20: A trigger combined units

@@ -97,9 +97,11 @@ function createStateBadges({ state, budget_remaining, not_found, warnings = [] }
     ...(budget_remaining <= 0 ? [createBadge("budget exhausted", "bad")] : []),
     ...(hasWarnings ? [createBadge(advice, "warning")] : []),
   ];
-  return state === "ok" && badges.length > 0
-    ? badges
-    : [createBadge(formatState(state), STATE_TONES[state] ?? "warning"), ...badges];
+  const stateBadge = createBadge(formatState(state), STATE_TONES[state] ?? "warning");
+  if (state === "incomplete") {
+    return [...badges, stateBadge];
+  }
+  return state === "ok" && badges.length > 0 ? badges : [stateBadge, ...badges];
 }
 
 function describeGroup(group) {

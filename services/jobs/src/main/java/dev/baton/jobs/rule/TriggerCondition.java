@@ -96,7 +96,7 @@ final class TriggerCondition implements AlertPolicy.Condition {
 
   /**
    * Returns the values, up to the magnitude {@code limit}, to which more events could change {@code
-   * value}. They could move a sum, an average or a percentile in either direction.
+   * value}. They could move an average or a percentile in either direction.
    */
   private static @Nullable Interval computeBounds(
       Calculation calculation, @Nullable Number value, double limit) {
@@ -105,6 +105,11 @@ final class TriggerCondition implements AlertPolicy.Condition {
     }
     return switch (calculation.op()) {
       case COUNT, COUNT_DISTINCT, MAX -> new Interval(value, Math.max(value.doubleValue(), limit));
+      // A sum that is not negative is assumed to have no negative values.
+      case SUM ->
+          value.doubleValue() < 0
+              ? null
+              : new Interval(value, Math.max(value.doubleValue(), limit));
       case MIN -> new Interval(Math.min(value.doubleValue(), -limit), value);
       default -> null;
     };

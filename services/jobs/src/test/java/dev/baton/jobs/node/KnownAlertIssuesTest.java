@@ -33,4 +33,16 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
 
     assertThat(applied).as("requests in the order of their effect").endsWith(RESOLVED);
   }
+
+  @Test
+  @ExpectedFailure(bug = "senders-4", message = "notifications of the first window")
+  void newSumWaitsForNegativeValues() {
+    putTrigger(
+        formatTrigger(
+            "\"calculations\": [{\"op\": \"SUM\", \"column\": \"duration_ms\"}]", ">", 10));
+    sendTraffic(10, List.of(new Request("api", 200, 10, 1)));
+    sendTraffic(20, List.of(new Request("api", 200, -10, 1)));
+
+    assertThat(listNotifications()).as("notifications of the first window").isEmpty();
+  }
 }

@@ -102,7 +102,7 @@ class PartialWindowTest extends SingleRuleFixture {
     "MIN, duration_ms, $a, <, 0, 1",
     "AVG, status, $a, <, 300, 0",
     "P50, status, $a, <, 300, 0",
-    "SUM, duration_ms, $a, >, 10, 0",
+    "SUM, status, $a, >, 10, 1",
     "SUM, status, $a / $total, <, 300, 0",
     "MAX, status, $a * $total, >, 1000, 1",
     "MAX, status, ($total - 50) * ($total - 500), >, 0, 0"
