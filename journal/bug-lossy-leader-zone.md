@@ -42,3 +42,8 @@ In all these runs, the lossy ingest node passed `/readyz` for 4 to 12 s, and the
 
 **Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, `LossSamplerTest` and
 `FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. No test covers the reset itself, or the fourth cause.
+
+## history-1 remains open
+
+At 7caa6220 the reproducer failed two of three runs, with holds of 6.1 and 7.6 s; the third passed eight rounds. The loss was detected in time, but the election
+took 3.2 and 3.7 s. An unconfirmed guess: the healthy controllers' election connection is still in TCP backoff until `ReconnectingElection` closes it after 3 s.
