@@ -12,4 +12,9 @@ The values themselves cannot be corrected, because in each case two histories gi
 - A fall is a restart, or a second writer.
 - A silent series has ended, or is late or slower. Omitting it after a timeout would make the sum too low in the second case.
 
-Tests in `MetricHistoryTest`: `onlyALargeFallIsARestart` and `sumOfALevelNamesASeriesThatMayHaveEnded` failed before. Two further tests are expected to fail.
+Tests in `MetricHistoryTest`: `onlyALargeFallIsARestart` and `sumOfALevelNamesASeriesThatMayHaveEnded` failed before. A further test for K19 is expected to fail.
+
+**Ended series (K20).** The last argument overlooked two facts in the points. A point with `NO_RECORDED_VALUE` ends its series, and was ignored. And a series' own
+interval separates slower from ended, so `LastValues` keeps three times and omits a series after three missed exports and a minute. Shards send the earlier times as further
+samples, which an older coordinator discards, so no format changes; their replies for levels are up to three times as large. Late and ended remain indistinguishable,
+so `stale_series` now appears from the first missed export. `sumOfALevelOmitsASeriesThatHasEnded` and `pointWithoutAValueEndsItsSeries` failed before.

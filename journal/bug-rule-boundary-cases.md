@@ -8,5 +8,3 @@
 | A new rule was refused at half of a limit. | It had to fit one group's share. | It may exceed that if the total allows, from feature level 4. | `RuleStoreTest` |
 | `budget_rate` did not fire at exactly its threshold. | Two roundings. | A value within 4 ulps of the threshold equals it, also for `exhaustion_time`. | `AlertEvaluationTest` |
 | A new `SUM > N` fired before a negative value arrived. | See [opsfix-3](bug-open-limits-of-alerts.md). | Tried and undone. | `KnownAlertIssuesTest` |
-
-The fixes in this entry are [not applied yet](pending-fixes.md).

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Reads the wall clocks of the controllers, which are in three zones. Thread-safe. */
 public final class WallClocks {
@@ -22,6 +24,7 @@ public final class WallClocks {
       RpcMethod.ofJson("node.wall-clock", String.class, Long.class);
 
   private static final long TIMEOUT_MS = 2_000;
+  private static final long PROMPT_TIMEOUT_MS = 500;
 
   private WallClocks() {}
 
@@ -48,6 +51,27 @@ public final class WallClocks {
   public static CompletableFuture<Optional<Long>> measureUpperOffsetMs(
       List<CompletableFuture<Long>> calls, EventLoop loop, long startMs) {
     return measureMedianOffsetMs(calls, loop, startMs, Comparator.naturalOrder());
+  }
+
+  /**
+   * Returns the upper median of {@code ownTimeMs} and those {@code calls} that answer promptly.
+   * Blocks.
+   */
+  public static long awaitMedianTimeMs(List<CompletableFuture<Long>> calls, long ownTimeMs) {
+    List<Optional<Long>> replies =
+        Futures.awaitResult(
+            Futures.collectAll(
+                calls.stream()
+                    .map(call ->
+                        call.thenApply(Optional::of)
+                            .orTimeout(PROMPT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                            .exceptionally(_ -> Optional.empty()))
+                    .toList()));
+    List<Long> timesMs =
+        Stream.concat(Stream.of(ownTimeMs), replies.stream().flatMap(Optional::stream))
+            .sorted()
+            .toList();
+    return timesMs.get(timesMs.size() / 2);
   }
 
   private static CompletableFuture<Optional<Long>> measureMedianOffsetMs(

@@ -12,11 +12,14 @@ import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.jobs.rule.TriggerSpec;
+import dev.baton.metadata.TableCache;
+import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.NodeContext;
 import dev.baton.node.ParserPool;
 import dev.baton.node.RequestGuard;
+import dev.baton.node.WallClocks;
 import dev.baton.transport.http.HttpRouter;
 import java.net.InetAddress;
 
@@ -40,8 +43,16 @@ public final class RuleApi {
             parsers);
     DeletionIndex deletions =
         new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});
+    TableCache<NodeInfo> nodes = node.cluster().awaitTable(Tables.NODES);
     RuleStore store =
-        new RuleStore(node.cluster().metadata(), node.cluster().watchFeatures(), deletions);
+        new RuleStore(
+            node.cluster().metadata(),
+            node.cluster().watchFeatures(),
+            deletions,
+            () ->
+                WallClocks.awaitMedianTimeMs(
+                    WallClocks.readControllerClocks(node.cluster().rpc(), nodes.listValues()),
+                    System.currentTimeMillis()));
     FieldReports fieldReports = new FieldReports(fieldChecker);
     RequestGuard guard = new RequestGuard(ThreadEventLoop::readMonotonicMs);
     HttpRouter router = guard.wrapRouter(node.http());

@@ -309,7 +309,7 @@ class RuleApiTest {
         TRIGGER.replace(
             "\"filters\": [",
             "\"filters\": [" + "{\"column\": \"a\", \"op\": \"exists\"},".repeat(99));
-    for (int index = 0; index < 160; index++) {
+    for (int index = 0; index < 163; index++) {
       createRule("/1/triggers/api", body);
     }
     assertThat(sendRequest("POST", "/1/triggers/api", body, 400).toString())
@@ -320,7 +320,18 @@ class RuleApiTest {
   @ValueSource(strings = {"COUNT_DISTINCT", "P99"})
   void limitsSketchesOfEnvironmentByTheirState(String operator) {
     String body = TRIGGER.replace("\"COUNT\"", "\"" + operator + "\", \"column\": \"user\"");
-    for (int index = 0; index < 160; index++) {
+    createRule("/1/triggers/api", body);
+    Rule first =
+        metadata
+            .readTable(RuleGroup.TABLE)
+            .join()
+            .firstEntry()
+            .getValue()
+            .value()
+            .rules()
+            .getFirst();
+    int maxCount = (3 << 20) / (Json.toBytes(first).length + (16 << 10));
+    for (int index = 1; index < maxCount; index++) {
       createRule("/1/triggers/api", body);
     }
     assertThat(sendRequest("POST", "/1/triggers/api", body, 400).toString())

@@ -165,11 +165,32 @@ final class MetricHistoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K20", message = "expected: \"100\".*but was: \"200\"")
   void sumOfALevelOmitsASeriesThatHasEnded() {
     sendPointsOfAReplacedPod();
 
     assertThat(calculate("SUM", HOUR).value()).isEqualTo("100");
+  }
+
+  @Test
+  void sumOfALevelKeepsSlowerAndLateSeries() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "fast"), 10, 10, 1);
+    sendPoint(gauge.withField("pod", "hourly").withValue(5), 3_000 + HOUR);
+    sendPoint(gauge.withField("pod", "hourly").withValue(7), 3_000);
+    assertAnswer(calculate("SUM", 2 * HOUR), "107");
+
+    sendRisingPoints(gauge.withField("pod", "late"), 10, 10, 4);
+    assertAnswer(calculate("SUM", 2 * HOUR), "177", "stale_series");
+  }
+
+  @Test
+  void pointWithoutAValueEndsItsSeries() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "new"), 10, 10, 1);
+    sendRisingPoints(gauge.withField("pod", "old"), 10, 10, 2);
+    sendPoint(gauge.withField("pod", "old"), 60);
+
+    assertAnswer(calculate("SUM", HOUR), "100");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,63 @@ public final class LastValues {
     }
   }
 
-  private record Sample(long timeNs, Number value) {}
+  /**
+   * The last value, and the three latest distinct times, of which unknown ones are {@link
+   * #NO_TIME}.
+   */
+  private record Sample(long timeNs, Number value, long secondTimeNs, long thirdTimeNs) {
+    Sample(long timeNs, Number value) {
+      this(timeNs, value, NO_TIME, NO_TIME);
+    }
+
+    Sample merge(Sample other) {
+      Sample later = SELECT_LATER.apply(this, other);
+      long secondNs = Math.max(findTimeBefore(later.timeNs), other.findTimeBefore(later.timeNs));
+      return new Sample(
+          later.timeNs,
+          later.value,
+          secondNs,
+          Math.max(findTimeBefore(secondNs), other.findTimeBefore(secondNs)));
+    }
+
+    /** Returns the longer of the last two intervals, or 0 for a single point. */
+    long getIntervalNs() {
+      return secondTimeNs == NO_TIME
+          ? 0
+          : Math.max(
+              timeNs - secondTimeNs, thirdTimeNs == NO_TIME ? 0 : secondTimeNs - thirdTimeNs);
+    }
+
+    long[] listTimesNs() {
+      return LongStream.concat(
+              LongStream.of(timeNs),
+              LongStream.of(secondTimeNs, thirdTimeNs).filter(time -> time != NO_TIME))
+          .toArray();
+    }
+
+    private long findTimeBefore(long endNs) {
+      if (timeNs < endNs) {
+        return timeNs;
+      }
+      return secondTimeNs < endNs ? secondTimeNs : thirdTimeNs;
+    }
+  }
+
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  /**
+   * Stands for a point without a value, which ends its series. An older coordinator adds it as 0.
+   */
+  private static final Double END_MARKER = -0.0;
+
+  /** A series has ended once it has missed three exports, and at least this much time. */
+  private static final long MIN_ENDED_AGE_NS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Exports arrive in batches, so a series may lag the others by this much. */
+  private static final long MAX_NORMAL_LAG_NS = TimeUnit.SECONDS.toNanos(15);
 
   /** Includes the entry that {@link #drainValues} adds. */
-  private static final int ENTRY_BYTES = 224;
+  private static final int ENTRY_BYTES = 240;
 
   private static final long STALE_AGE_NS = TimeUnit.MINUTES.toNanos(5);
 
@@ -54,14 +108,17 @@ public final class LastValues {
     @Nullable Number[] values = points.readNumbers(field.name());
     for (int position = 0; position < seriesIds.length; position++) {
       Number value = values[position];
-      if (value != null) {
-        addSample(
-            new Key(
-                MetricField.removeStart(seriesIds[position], startsNs[position]),
-                cells[position],
-                "gauge".equals(types[position]) ? 0 : startsNs[position]),
-            new Sample(timesNs[position], value));
+      if (value == null) {
+        value = END_MARKER;
+      } else if (END_MARKER.equals(value)) {
+        value = 0.0;
       }
+      addSample(
+          new Key(
+              MetricField.removeStart(seriesIds[position], startsNs[position]),
+              cells[position],
+              "gauge".equals(types[position]) ? 0 : startsNs[position]),
+          new Sample(timesNs[position], value));
     }
   }
 
@@ -71,19 +128,23 @@ public final class LastValues {
         addSample(new Key(key.seriesId(), targetCells[key.cell()], key.startNs()), sample));
   }
 
+  /** Writes the last value once for each known time, so an older coordinator gets the same sum. */
   public void writeState(CodedOutputStream output) throws IOException {
-    output.writeUInt32NoTag(samples.size());
+    output.writeUInt32NoTag(
+        samples.values().stream().mapToInt(sample -> sample.listTimesNs().length).sum());
     for (Map.Entry<Key, Sample> entry : samples.entrySet()) {
       Number value = entry.getValue().value();
-      output.writeFixed64NoTag(entry.getKey().seriesId());
-      output.writeUInt32NoTag(entry.getKey().cell());
-      output.writeUInt64NoTag(entry.getKey().startNs());
-      output.writeFixed64NoTag(entry.getValue().timeNs());
-      output.writeBoolNoTag(value instanceof Long);
-      if (value instanceof Long integer) {
-        output.writeSInt64NoTag(integer);
-      } else {
-        output.writeDoubleNoTag(value.doubleValue());
+      for (long timeNs : entry.getValue().listTimesNs()) {
+        output.writeFixed64NoTag(entry.getKey().seriesId());
+        output.writeUInt32NoTag(entry.getKey().cell());
+        output.writeUInt64NoTag(entry.getKey().startNs());
+        output.writeFixed64NoTag(timeNs);
+        output.writeBoolNoTag(value instanceof Long);
+        if (value instanceof Long integer) {
+          output.writeSInt64NoTag(integer);
+        } else {
+          output.writeDoubleNoTag(value.doubleValue());
+        }
       }
     }
   }
@@ -101,7 +162,8 @@ public final class LastValues {
 
   /**
    * Reports and removes each value with its cell. It omits a series that has restarted: one that
-   * ended before another with equal attributes started.
+   * ended before another with equal attributes started. It also omits one that had ended by the
+   * last point of its cell.
    */
   public void drainValues(ObjIntConsumer<Number> onValue, MetricWarnings warnings) {
     Map<Integer, Long> lastTimesNs = new HashMap<>();
@@ -110,13 +172,25 @@ public final class LastValues {
     samples
         .keySet()
         .forEach(key -> lastStartsNs.merge(key.withoutStart(), key.startNs(), Math::max));
+    Map<Integer, Long> maxIntervalsNs = new HashMap<>();
+    samples.forEach(
+        (key, sample) -> maxIntervalsNs.merge(key.cell(), sample.getIntervalNs(), Math::max));
     samples.forEach((key, sample) -> {
       long lastStartNs = lastStartsNs.getOrDefault(key.withoutStart(), 0L);
-      if (key.startNs() == lastStartNs || sample.timeNs() > lastStartNs) {
+      if (END_MARKER.equals(sample.value())
+          || (key.startNs() != lastStartNs && sample.timeNs() <= lastStartNs)) {
+        return;
+      }
+      long ageNs = lastTimesNs.getOrDefault(key.cell(), 0L) - sample.timeNs();
+      long intervalNs = sample.getIntervalNs();
+      if (intervalNs == 0 || ageNs <= MIN_ENDED_AGE_NS || ageNs / 3 <= intervalNs) {
         onValue.accept(sample.value(), key.cell());
-        if (lastTimesNs.getOrDefault(key.cell(), 0L) - sample.timeNs() > STALE_AGE_NS) {
-          warnings.addCause(MetricWarnings.Cause.STALE_SERIES);
-        }
+      }
+      long expectedNs = intervalNs == 0 ? maxIntervalsNs.getOrDefault(key.cell(), 0L) : intervalNs;
+      if (expectedNs == 0
+          ? ageNs > STALE_AGE_NS
+          : ageNs > MAX_NORMAL_LAG_NS && ageNs > 1.5 * expectedNs) {
+        warnings.addCause(MetricWarnings.Cause.STALE_SERIES);
       }
     });
     memory.addBytes(-(long) ENTRY_BYTES * samples.size());
@@ -127,6 +201,6 @@ public final class LastValues {
     if (!samples.containsKey(key)) {
       memory.addBytes(ENTRY_BYTES);
     }
-    samples.merge(key, sample, SELECT_LATER);
+    samples.merge(key, sample, Sample::merge);
   }
 }

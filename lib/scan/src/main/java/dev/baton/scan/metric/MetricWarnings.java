@@ -25,7 +25,7 @@ public final class MetricWarnings {
     RESTART_ASSUMED(
         "has a total that fell by a tenth or more without a new start time. It counts as a restart; if it was none, the result is too high."),
     STALE_SERIES(
-        "has a series whose last point is over 5 minutes older than that of another. If it has ended, the sum is too high; use a shorter range or time bucket."),
+        "has a series that stopped before the others. It counts until it has missed three exports and a minute, or if it has only one point, so the sum is too high if it ended sooner, and too low if it is only late."),
     SEVERAL_WRITERS(
         "has a series that fell three times or more, so several processes probably write it, and the result is wrong. Give each its own service.instance.id."),
     INVALID_HISTOGRAM(

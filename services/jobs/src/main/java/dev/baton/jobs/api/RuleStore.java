@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ public final class RuleStore {
   private final MetadataStore metadata;
   private final FeatureGate features;
   private final DeletionIndex deletions;
+  private final LongSupplier clusterClockMs;
 
   // A request holds several copies of what it reads: up to 16 MiB for all groups of an environment.
   private final RuleAdmission listings = new RuleAdmission(2, 4);
@@ -66,7 +68,13 @@ public final class RuleStore {
 
   private final SecureRandom random = new SecureRandom();
 
-  public RuleStore(MetadataStore metadata, FeatureGate features, DeletionIndex deletions) {
+  /** {@code clusterClockMs} blocks, and is right although one wall clock is wrong. */
+  public RuleStore(
+      MetadataStore metadata,
+      FeatureGate features,
+      DeletionIndex deletions,
+      LongSupplier clusterClockMs) {
+    this.clusterClockMs = clusterClockMs;
     this.features = features;
     this.deletions = deletions;
     this.metadata = metadata;
@@ -84,7 +92,7 @@ public final class RuleStore {
     Rule first =
         new Rule(
             HexFormat.of().toHexDigits(firstId),
-            computeNextRevision(environment, 0),
+            computeNextRevision(environment, 0, System.currentTimeMillis()),
             dataset,
             spec,
             priorDeletionMs);
@@ -92,7 +100,8 @@ public final class RuleStore {
     if (tryCreateGroup(environment, first)) {
       return first;
     }
-    // Consecutive IDs select every group once.
+    // Consecutive IDs select every group once within its share, and then once beyond it.
+    int maxAttemptCount = (features.isEnabled(Feature.RULE_ORDER) ? 2 : 1) * RuleGroup.GROUP_COUNT;
     for (int attempt = 1; ; attempt++) {
       String id = HexFormat.of().toHexDigits(firstId + attempt);
       try {
@@ -100,9 +109,10 @@ public final class RuleStore {
             updateRule(
                 environment,
                 id,
+                new UpdateOptions(System.currentTimeMillis(), attempt > RuleGroup.GROUP_COUNT),
                 (_, revision) -> new Rule(id, revision, dataset, spec, priorDeletionMs)));
       } catch (GroupFullException e) {
-        if (attempt == RuleGroup.GROUP_COUNT) {
+        if (attempt == maxAttemptCount) {
           throw e;
         }
       }
@@ -115,10 +125,16 @@ public final class RuleStore {
         revision -> new Rule(id, revision, previous.dataset(), spec, previous.priorDeletionMs());
     try (var _ = groupRequests.admitRequest(environment.id())) {
       checkRule(environment, List.of(previous), createRevision.apply(previous.revision()));
+      // The jobs take the time of an edit from its revision.
+      long nowMs =
+          features.isEnabled(Feature.WALL_CLOCKS)
+              ? clusterClockMs.getAsLong()
+              : System.currentTimeMillis();
       return requireNonNull(
           updateRule(
               environment,
               id,
+              new UpdateOptions(nowMs, true),
               (current, revision) -> {
                 if (current.isEmpty()) {
                   throw new ConflictException("rule " + id + " was deleted");
@@ -135,7 +151,8 @@ public final class RuleStore {
 
   void deleteRule(Environment environment, String id) {
     try (var _ = groupRequests.admitRequest(environment.id())) {
-      updateRule(environment, id, (_, _) -> null);
+      updateRule(
+          environment, id, new UpdateOptions(System.currentTimeMillis(), true), (_, _) -> null);
     }
   }
 
@@ -160,6 +177,8 @@ public final class RuleStore {
     }
   }
 
+  private record UpdateOptions(long nowMs, boolean mayExceedShare) {}
+
   private interface RuleUpdate {
     /** Returns the rule that replaces {@code current}, or null to delete it. */
     @Nullable Rule apply(Optional<Rule> current, long revision);
@@ -172,9 +191,7 @@ public final class RuleStore {
 
   private static final class GroupFullException extends InvalidInputException {
     GroupFullException(Environment environment, RuleLimit limit) {
-      super(
-          "the rules of environment \"%s\" have reached the limit of %s; delete or simplify some"
-              .formatted(environment.name(), limit.description()));
+      super(describeLimit(environment, limit));
     }
   }
 
@@ -205,18 +222,23 @@ public final class RuleStore {
         environment.id(), environment.name(), environment.partitions(), index, revision, rules);
   }
 
-  private @Nullable Rule updateRule(Environment environment, String id, RuleUpdate update) {
+  private @Nullable Rule updateRule(
+      Environment environment, String id, UpdateOptions options, RuleUpdate update) {
     try {
-      return commitUpdate(environment, id, update, false);
+      return commitUpdate(environment, id, options, update, false);
     } catch (TotalRequiredException _) {
       try (var _ = listings.admitRequest(environment.id())) {
-        return commitUpdate(environment, id, update, true);
+        return commitUpdate(environment, id, options, update, true);
       }
     }
   }
 
   private @Nullable Rule commitUpdate(
-      Environment environment, String id, RuleUpdate update, boolean mayReadAll) {
+      Environment environment,
+      String id,
+      UpdateOptions options,
+      RuleUpdate update,
+      boolean mayReadAll) {
     int index = getGroupIndex(id);
     Versioned<RuleGroup> absent =
         new Versioned<>(createGroup(environment, index, 0, List.of()), Versioned.ABSENT);
@@ -227,13 +249,20 @@ public final class RuleStore {
                     .readEntry(RuleGroup.TABLE, formatKey(environment, index))
                     .thenCompose(entry -> {
                       Versioned<RuleGroup> previous = entry.orElse(absent);
-                      long revision = computeNextRevision(environment, previous.value().revision());
+                      long revision =
+                          computeNextRevision(
+                              environment, previous.value().revision(), options.nowMs());
                       List<Rule> rules = new ArrayList<>(previous.value().rules());
                       Rule replacement = update.apply(selectRule(rules, id), revision);
                       rules.removeIf(rule -> rule.id().equals(id));
                       if (replacement != null) {
                         rules.add(replacement);
-                        checkGroup(environment, replacement, previous.value().rules(), rules);
+                        checkGroup(
+                            environment,
+                            replacement,
+                            previous.value().rules(),
+                            rules,
+                            options.mayExceedShare());
                       }
                       RuleGroup next = createGroup(environment, index, revision, rules);
                       return planChanges(environment, previous, next, mayReadAll)
@@ -296,12 +325,15 @@ public final class RuleStore {
         .thenApplyAsync(
             entries -> {
               List<Rule> others = listRetainedRules(entries);
-              refuseIfExceeded(
-                  environment,
+              Optional<RuleLimit> exceeded =
                   RuleLimit.findExceeded(
                       Stream.concat(others.stream(), previousRules.stream()).toList(),
                       Stream.concat(others.stream(), next.rules().stream()).toList(),
-                      1));
+                      1);
+              if (exceeded.isPresent()) {
+                // No other group would have space either.
+                throw new InvalidInputException(describeLimit(environment, exceeded.get()));
+              }
               return IntStream.range(0, keys.size())
                   .mapToObj(index ->
                       RuleGroup.TABLE.check(
@@ -313,12 +345,12 @@ public final class RuleStore {
   }
 
   /** The result exceeds the time of each deletion, even if this node's clock is behind. */
-  private long computeNextRevision(Environment environment, long previous) {
+  private long computeNextRevision(Environment environment, long previous, long nowMs) {
     long lowerBound =
         deletions.listDeletions(environment.id()).stream()
             .mapToLong(RuleDeletion::requestTimeMs)
             .reduce(previous, Math::max);
-    return RuleGroup.computeNextRevision(lowerBound, System.currentTimeMillis());
+    return RuleGroup.computeNextRevision(lowerBound, nowMs);
   }
 
   private @Nullable Long readPriorDeletionMs(Environment environment, String dataset) {
@@ -371,15 +403,27 @@ public final class RuleStore {
   }
 
   private static void checkGroup(
-      Environment environment, Rule rule, List<Rule> previous, List<Rule> next) {
-    if (selectRule(previous, rule.id()).isEmpty()) {
+      Environment environment,
+      Rule rule,
+      List<Rule> previous,
+      List<Rule> next,
+      boolean mayExceedShare) {
+    boolean isTooLarge =
+        mayExceedShare
+            && Json.toBytes(next).length > Math.max(MAX_GROUP_BYTES, Json.toBytes(previous).length);
+    if (!mayExceedShare || (isTooLarge && selectRule(previous, rule.id()).isEmpty())) {
       refuseIfExceeded(environment, RuleLimit.findExceeded(previous, next, RuleGroup.GROUP_COUNT));
-    } else if (Json.toBytes(next).length
-        > Math.max(MAX_GROUP_BYTES, Json.toBytes(previous).length)) {
+    }
+    if (isTooLarge) {
       throw new InvalidInputException(
           "rule %s and those stored with it would exceed %d bytes; create it as a new rule instead"
               .formatted(rule.id(), MAX_GROUP_BYTES));
     }
+  }
+
+  private static String describeLimit(Environment environment, RuleLimit limit) {
+    return "the rules of environment \"%s\" have reached the limit of %s; delete or simplify some"
+        .formatted(environment.name(), limit.description());
   }
 
   private static void refuseIfExceeded(Environment environment, Optional<RuleLimit> exceeded) {

@@ -4,6 +4,7 @@ import static dev.baton.jobs.rule.Recipient.ALERTMANAGER_PATH;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.common.Json;
+import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.Notification;
 import java.net.URI;
@@ -104,6 +105,9 @@ record NotificationRequest(URI url, byte[] body) {
       // The label "group" identifies the alert. The others are for routing, and may collide.
       ObjectNode values = source.group().toJson();
       labels.put("group", values.toString());
+      if (source.group().key().contains(GroupKeys.JSON_TAG)) {
+        labels.put("key_digest", GroupKeys.computeDigest(source.group().key()));
+      }
       values
           .properties()
           .forEach(entry ->

@@ -62,7 +62,7 @@ final class Coordinator {
       return;
     }
     ruleCopier.runDueSteps();
-    if (follower.state().version() >= 4) {
+    if (follower.state().version() >= 4 && !ruleCopier.hasUnloggedLoss()) {
       incidentCopier.runDueSteps();
     }
     // A node that was paused or cut off must not repeat what its successor has since resolved.

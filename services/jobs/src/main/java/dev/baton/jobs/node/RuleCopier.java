@@ -1,5 +1,7 @@
 package dev.baton.jobs.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
@@ -94,6 +96,11 @@ final class RuleCopier {
     purgeStep.runIfDue(0);
   }
 
+  /** Returns whether a restore has discarded the log, and the new state does not know that yet. */
+  boolean hasUnloggedLoss() {
+    return context.settings().lastLogRestart() != null && follower.state().acceptsLoss();
+  }
+
   Stream<String> describeFaults() {
     return refusedNamesByKey.values().stream()
         .distinct()
@@ -155,6 +162,18 @@ final class RuleCopier {
     int version = JobState.selectVersion(context.features());
     if (version > follower.state().version()) {
       return context.appendRecord(new JobRecord.Upgrade(version), follower);
+    }
+    if (hasUnloggedLoss()) {
+      long lossTimeMs = requireNonNull(context.settings().lastLogRestart()).timeMs();
+      return IncidentCopier.readResolutions(context.metadata(), lossTimeMs / 1000)
+          .thenComposeAsync(
+              resolutions ->
+                  context.appendRecord(
+                      new JobRecord.Loss(
+                          lossTimeMs,
+                          context.settings().describesRehearsal() ? List.of() : resolutions),
+                      follower),
+              context.loop());
     }
     // After an outage, a change would otherwise take effect at the time when that began.
     if (!hasLoggedTick) {

@@ -36,6 +36,17 @@ public record AlertPolicy(
     Optional<Number> findViolation(
         PartialAggregate window, String groupKey, PartialAggregate period, boolean hadValue);
 
+    /**
+     * Returns the result of release 0.1.0, which folds the same records in version 1 of the job
+     * state.
+     */
+    default Optional<Number> findVersion1Violation(
+        PartialAggregate window, String groupKey, PartialAggregate period) {
+      return window.getValue(groupKey, 0) == null
+          ? Optional.empty()
+          : findViolation(window, groupKey, period, false);
+    }
+
     default boolean hasValue(PartialAggregate window, String groupKey) {
       return true;
     }

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.baton.scan.Specifications;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An alert on how fast an SLO spends its error budget. */
@@ -18,6 +21,9 @@ public record BurnAlert(
     List<Recipient> recipients) {
   private static final int MAX_MINUTES = 366 * 24 * 60;
   private static final int FORECAST_TO_WINDOW_RATIO = 4;
+
+  /** The relative error of a few operations on doubles. */
+  private static final double ROUNDING_ERROR = 4 * Math.ulp(1.0);
 
   /** The condition of a burn alert. */
   public enum AlertType {
@@ -64,12 +70,12 @@ public record BurnAlert(
         rangeSeconds,
         slo.frequency(),
         recipients,
-        (window, _, period, _) -> {
-          double forecast =
-              slo.computeBudgetRemaining(period)
-                  - slo.computeBudgetSpent(window, period) * forecastSeconds / rangeSeconds;
-          return forecast <= 0 ? Optional.of(forecast) : Optional.empty();
-        });
+        new BudgetCondition(
+            (window, period) ->
+                slo.computeBudgetRemaining(period)
+                    - slo.computeBudgetSpent(window, period) * forecastSeconds / rangeSeconds,
+            forecast -> forecast <= 0,
+            forecast -> Math.abs(forecast) <= ROUNDING_ERROR ? 0 : forecast));
   }
 
   private AlertPolicy createRatePolicy(SloSpec slo, int minutes, int thresholdPerMillion) {
@@ -78,11 +84,38 @@ public record BurnAlert(
         minutes * 60,
         slo.frequency(),
         recipients,
-        (window, _, period, _) -> {
-          double spentPerMillion = slo.computeBudgetSpent(window, period) * SloSpec.MILLION;
-          return spentPerMillion >= thresholdPerMillion
-              ? Optional.of(spentPerMillion)
-              : Optional.empty();
-        });
+        new BudgetCondition(
+            (window, period) -> slo.computeBudgetSpent(window, period) * SloSpec.MILLION,
+            spent -> spent >= thresholdPerMillion,
+            spent ->
+                Math.abs(spent / thresholdPerMillion - 1) <= ROUNDING_ERROR
+                    ? thresholdPerMillion
+                    : spent));
+  }
+
+  /**
+   * {@code rounding} maps a value that differs from the threshold only by rounding errors to the
+   * threshold.
+   */
+  private record BudgetCondition(
+      ToDoubleBiFunction<PartialAggregate, PartialAggregate> value,
+      DoublePredicate isViolation,
+      DoubleUnaryOperator rounding)
+      implements AlertPolicy.Condition {
+    @Override
+    public Optional<Number> findViolation(
+        PartialAggregate window, String groupKey, PartialAggregate period, boolean hadValue) {
+      return checkValue(rounding.applyAsDouble(value.applyAsDouble(window, period)));
+    }
+
+    @Override
+    public Optional<Number> findVersion1Violation(
+        PartialAggregate window, String groupKey, PartialAggregate period) {
+      return checkValue(value.applyAsDouble(window, period));
+    }
+
+    private Optional<Number> checkValue(double result) {
+      return isViolation.test(result) ? Optional.of(result) : Optional.empty();
+    }
   }
 }

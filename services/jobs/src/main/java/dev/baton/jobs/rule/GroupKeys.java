@@ -26,6 +26,12 @@ public final class GroupKeys {
   /** The only group of a rule without breakdowns. */
   public static final String UNGROUPED = "[]";
 
+  /**
+   * Whitespace that follows the text of an object or array, and so separates it from an equal
+   * string.
+   */
+  public static final String JSON_TAG = "\t";
+
   /** A longer text is replaced by this prefix and a digest. */
   private static final int MAX_TEXT_CODE_POINTS = 200;
 
@@ -39,9 +45,10 @@ public final class GroupKeys {
   }
 
   /** Returns the key at each position of {@code rows}. */
-  static String[] readKeys(Block block, RowSelection rows, List<String> breakdowns) {
+  static String[] readKeys(
+      Block block, RowSelection rows, List<String> breakdowns, boolean tagsJson) {
     List<String[]> valuesByField =
-        breakdowns.stream().map(field -> readValues(block, rows, field)).toList();
+        breakdowns.stream().map(field -> readValues(block, rows, field, tagsJson)).toList();
     String[] keys = new String[rows.size()];
     for (int position = 0; position < keys.length; position++) {
       StringJoiner key = new StringJoiner(",", "[", "]");
@@ -53,12 +60,13 @@ public final class GroupKeys {
     return keys;
   }
 
-  private static String[] readValues(Block block, RowSelection rows, String field) {
+  private static String[] readValues(
+      Block block, RowSelection rows, String field, boolean tagsJson) {
     String[] formatted = new String[rows.size()];
     Arrays.fill(formatted, "null");
     for (Column column : block.findColumns(field.getBytes(UTF_8))) {
       ColumnValues values = rows.readValues(column);
-      IntFunction<String> formatter = createFormatter(column, values);
+      IntFunction<String> formatter = createFormatter(column, values, tagsJson);
       for (int index = 0; index < values.size(); index++) {
         formatted[values.positions()[index]] = formatter.apply(index);
       }
@@ -66,7 +74,8 @@ public final class GroupKeys {
     return formatted;
   }
 
-  private static IntFunction<String> createFormatter(Column column, ColumnValues values) {
+  private static IntFunction<String> createFormatter(
+      Column column, ColumnValues values, boolean tagsJson) {
     return switch (column.type()) {
       case LONG -> index -> Long.toString(values.longs()[index]);
       case BOOLEAN -> index -> Boolean.toString(values.longs()[index] != 0);
@@ -81,7 +90,8 @@ public final class GroupKeys {
                   String text = dictionary.getString(code);
                   return column.type() == ValueType.JSON && text.equals("null")
                       ? text
-                      : formatText(text);
+                      : formatText(text)
+                          + (tagsJson && column.type() == ValueType.JSON ? JSON_TAG : "");
                 });
       }
     };

@@ -9,7 +9,6 @@ import dev.baton.scan.aggregate.CalculationState;
 import dev.baton.scan.aggregate.DerivedMetricException;
 import dev.baton.scan.aggregate.StateEncoding;
 import dev.baton.scan.metric.CellUnits;
-import dev.baton.scan.metric.MetricMode;
 import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +44,7 @@ final class GroupedAggregation implements Aggregation {
 
   private final Measurement measurement;
   private final List<Calculation> calculations;
-  private final MetricMode mode;
+  private final CountingOptions options;
   private final int maxGroupCount;
   private final NavigableMap<String, Integer> cellsByKey = new TreeMap<>();
   private List<CalculationState> states;
@@ -55,8 +54,11 @@ final class GroupedAggregation implements Aggregation {
   private String refusal = "";
 
   GroupedAggregation(
-      Measurement measurement, List<Calculation> calculations, MetricMode mode, int maxGroupCount) {
-    this.mode = mode;
+      Measurement measurement,
+      List<Calculation> calculations,
+      CountingOptions options,
+      int maxGroupCount) {
+    this.options = options;
     this.maxGroupCount = maxGroupCount;
     this.measurement = measurement;
     this.calculations = calculations;
@@ -186,7 +188,7 @@ final class GroupedAggregation implements Aggregation {
   }
 
   private void addSlice(Block block, RowSelection rows) {
-    String[] keys = GroupKeys.readKeys(block, rows, measurement.breakdowns());
+    String[] keys = GroupKeys.readKeys(block, rows, measurement.breakdowns(), options.tagsJson());
     byte[] isKept = rows.clearMatches();
     int[] cells = new int[keys.length];
     int keptCount = 0;
@@ -260,7 +262,8 @@ final class GroupedAggregation implements Aggregation {
   private List<CalculationState> createStates() {
     return calculations.stream()
         .map(calculation ->
-            new CalculationState(List.of(calculation), mode, bytes -> stateBytes += bytes))
+            new CalculationState(
+                List.of(calculation), options.mode(), bytes -> stateBytes += bytes))
         .toList();
   }
 }

@@ -7,7 +7,6 @@ import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
 import dev.baton.scan.RowSelection;
-import dev.baton.scan.metric.MetricMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +43,7 @@ public final class MeasurementPlan {
       int index,
       long number,
       Measurement measurement,
+      CountingOptions options,
       int[] conditionIndexes,
       int @Nullable [] goodConditionIndexes) {}
 
@@ -52,15 +53,15 @@ public final class MeasurementPlan {
   private final List<LazyRowFilter> conditions;
   private final Set<Long> numbers;
   private final long maxResultBytes;
-  private final MetricMode mode;
 
   public MeasurementPlan(SortedMap<Long, Measurement> measurements) {
-    this(measurements, MetricMode.VALUES_WITH_UNITS);
+    this(measurements, _ -> CountingOptions.LATEST);
   }
 
   /** Compiles {@code measurements}, each under the rule-set version that introduced it. */
-  public MeasurementPlan(SortedMap<Long, Measurement> measurements, MetricMode mode) {
-    this.mode = mode;
+  public MeasurementPlan(
+      SortedMap<Long, Measurement> measurements, LongFunction<CountingOptions> optionsByNumber) {
+
     Map<Measurement.Selection, Integer> conditionIndexes = new LinkedHashMap<>();
     measurements.forEach((number, measurement) -> {
       List<Filter> goodFilters = measurement.goodFilters();
@@ -69,6 +70,7 @@ public final class MeasurementPlan {
               steps.size(),
               number,
               measurement,
+              optionsByNumber.apply(number),
               indexConditions(measurement.selection(), conditionIndexes),
               goodFilters == null
                   ? null
@@ -145,7 +147,7 @@ public final class MeasurementPlan {
     PartialAggregate subtotal = subtotals[step.index()];
     long previousBytes = subtotal == null ? 0 : subtotal.estimateBytes();
     if (subtotal == null) {
-      subtotal = PartialAggregate.createForEvents(step.measurement(), mode);
+      subtotal = PartialAggregate.createForEvents(step.measurement(), step.options());
       subtotals[step.index()] = subtotal;
     }
     subtotal.addEvents(scan);

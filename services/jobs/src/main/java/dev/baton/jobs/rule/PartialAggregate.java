@@ -2,7 +2,6 @@ package dev.baton.jobs.rule;
 
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
-import dev.baton.scan.metric.MetricMode;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ public final class PartialAggregate {
   private PartialAggregate(Measurement measurement, int maxGroupCount) {
     this(
         measurement,
-        MetricMode.STORED_VALUES,
+        CountingOptions.LATEST,
         maxGroupCount,
         measurement.calculations().isEmpty()
             ? List.of()
@@ -33,19 +32,22 @@ public final class PartialAggregate {
   }
 
   private PartialAggregate(
-      Measurement measurement, MetricMode mode, int maxGroupCount, List<Calculation> calculations) {
+      Measurement measurement,
+      CountingOptions options,
+      int maxGroupCount,
+      List<Calculation> calculations) {
     if (calculations.isEmpty()) {
       aggregate = null;
     } else if (calculations.size() == 1 && measurement.breakdowns().isEmpty()) {
-      aggregate = new SingleAggregation(new Aggregate(calculations.getFirst(), mode));
+      aggregate = new SingleAggregation(new Aggregate(calculations.getFirst(), options.mode()));
     } else {
-      aggregate = new GroupedAggregation(measurement, calculations, mode, maxGroupCount);
+      aggregate = new GroupedAggregation(measurement, calculations, options, maxGroupCount);
     }
   }
 
-  static PartialAggregate createForEvents(Measurement measurement, MetricMode mode) {
+  static PartialAggregate createForEvents(Measurement measurement, CountingOptions options) {
     return new PartialAggregate(
-        measurement, mode, GroupedAggregation.MAX_GROUP_COUNT, measurement.calculations());
+        measurement, options, GroupedAggregation.MAX_GROUP_COUNT, measurement.calculations());
   }
 
   /** Returns one that merges the buckets of one range, whose limits bound its groups. */

@@ -4,6 +4,7 @@ import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.Rule;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an alert's evaluations need beyond its window. Needs version 4, unless it is {@link #EMPTY}.
@@ -12,9 +13,14 @@ import java.util.stream.Stream;
  * @param knownKeys the groups that must fire if they have no event
  * @param predecessors the definitions for the evaluations that were due before an edit, oldest
  *     first
+ * @param misplacedSecond a wrong clock has misplaced events up to then
  */
-record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor> predecessors) {
-  static final AlertHistory EMPTY = new AlertHistory(0, List.of(), List.of());
+record AlertHistory(
+    @Nullable Long misplacedSecond,
+    long restartSecond,
+    List<String> knownKeys,
+    List<Predecessor> predecessors) {
+  static final AlertHistory EMPTY = new AlertHistory(null, 0, List.of(), List.of());
   static final int MAX_KNOWN_KEY_BYTES = 256 << 10;
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int MAX_PREDECESSOR_COUNT = 4;
@@ -37,11 +43,15 @@ record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor
   }
 
   AlertHistory withRestart(long second) {
-    return new AlertHistory(second, knownKeys, predecessors);
+    return new AlertHistory(misplacedSecond, second, knownKeys, predecessors);
+  }
+
+  AlertHistory withMisplacement(long second) {
+    return new AlertHistory(second, restartSecond, knownKeys, predecessors);
   }
 
   AlertHistory withoutKeys() {
-    return new AlertHistory(restartSecond, List.of(), predecessors);
+    return new AlertHistory(misplacedSecond, restartSecond, List.of(), predecessors);
   }
 
   /** Adds the first of {@code keys} that fit {@link #MAX_KNOWN_KEY_BYTES}. */
@@ -54,11 +64,18 @@ record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor
         break;
       }
     }
-    return new AlertHistory(restartSecond, List.copyOf(merged.subList(0, count)), predecessors);
+    return new AlertHistory(
+        misplacedSecond, restartSecond, List.copyOf(merged.subList(0, count)), predecessors);
+  }
+
+  /** Returns whether {@link #withPredecessor} would omit its argument. */
+  boolean isFull() {
+    return predecessors.size() >= MAX_PREDECESSOR_COUNT;
   }
 
   AlertHistory withPredecessor(Predecessor predecessor) {
     return new AlertHistory(
+        misplacedSecond,
         restartSecond,
         knownKeys,
         Stream.concat(predecessors.stream(), Stream.of(predecessor))
@@ -71,6 +88,7 @@ record AlertHistory(long restartSecond, List<String> knownKeys, List<Predecessor
     return predecessors.isEmpty()
         ? this
         : new AlertHistory(
+            misplacedSecond,
             restartSecond,
             knownKeys,
             predecessors.stream()

@@ -113,6 +113,10 @@ final class AlertState {
     history = history.withKeys(keys);
   }
 
+  void recordMisplacement(long second) {
+    history = history.withMisplacement(second);
+  }
+
   void recordRestart(long second) {
     history = history.withRestart(second);
   }

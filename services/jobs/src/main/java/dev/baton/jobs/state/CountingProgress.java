@@ -23,7 +23,8 @@ public final class CountingProgress {
     /**
      * {@code deltas} follow {@code horizon}. {@code hasGap} is true if the log lacked some events.
      */
-    void onCounted(int partition, byte[] deltas, Watermark horizon, boolean hasGap);
+    void onCounted(
+        int partition, byte[] deltas, Watermark horizon, boolean hasGap, boolean isDeferred);
   }
 
   private final Map<Integer, CountedPrefix> prefixes;
@@ -98,7 +99,8 @@ public final class CountingProgress {
     if (commit.previousId() != prefix.lastCommitId()) {
       return;
     }
-    listener.onCounted(commit.partition(), commit.deltas(), prefix.horizon(), commit.hasGap());
+    listener.onCounted(
+        commit.partition(), commit.deltas(), prefix.horizon(), commit.hasGap(), false);
     Checkpoint end = commit.end().checkpoint();
     if (commit.deferredSequences() != null) {
       commit
@@ -126,7 +128,11 @@ public final class CountingProgress {
       return;
     }
     listener.onCounted(
-        commit.key().partition(), commit.deltas(), ranges.getFirst().horizon(), commit.hasGap());
+        commit.key().partition(),
+        commit.deltas(),
+        ranges.getFirst().horizon(),
+        commit.hasGap(),
+        true);
     removeRanges(commit.key(), commit.endSequence());
   }
 

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = JobRecord.Eviction.class, name = "eviction"),
   @JsonSubTypes.Type(value = JobRecord.Deletions.class, name = "deletions"),
   @JsonSubTypes.Type(value = JobRecord.Partitions.class, name = "partitions"),
-  @JsonSubTypes.Type(value = JobRecord.Gap.class, name = "gap")
+  @JsonSubTypes.Type(value = JobRecord.Gap.class, name = "gap"),
+  @JsonSubTypes.Type(value = JobRecord.Loss.class, name = "loss")
 })
 public sealed interface JobRecord {
   /**
@@ -128,4 +129,10 @@ public sealed interface JobRecord {
    * of feature level 3 logs it.
    */
   record Gap(DeferredRange.Key key, long endSequence) implements JobRecord {}
+
+  /**
+   * Declares that this state follows one that a restore discarded at {@code timeMs}. Only the first
+   * counts, and only before any rule. Needs version 4.
+   */
+  record Loss(long timeMs, List<Notification> resolutions) implements JobRecord {}
 }

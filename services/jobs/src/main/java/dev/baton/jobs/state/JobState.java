@@ -4,6 +4,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,7 @@ public final class JobState {
   private final RuleSet rules;
   private final CountingProgress progress;
   private final WriterClocks writerClocks;
-  private final @Nullable Long lossTimeMs;
+  private @Nullable Long lossTimeMs;
   private final Map<Integer, JobRecord.Partitions> widenedEnvironments = new TreeMap<>();
   private final EvaluationQueue queue = new EvaluationQueue();
 
@@ -131,6 +133,7 @@ public final class JobState {
       case JobRecord.Deletions logged ->
           rules.applyDeletions(logged.deletions(), resolvesDeletedRules(), getNowSecond());
       case JobRecord.Gap gap -> applyGap(gap);
+      case JobRecord.Loss loss -> applyLoss(loss);
       case JobRecord.Partitions added -> addPartitions(added);
       case JobRecord.Snapshot _, JobRecord.Fragment _ -> {}
     }
@@ -139,6 +142,11 @@ public final class JobState {
   /** Returns whether the records of version 2 may be logged. */
   public boolean isUpgraded() {
     return version > 1;
+  }
+
+  /** Returns whether a {@link JobRecord.Loss} would count. */
+  public boolean acceptsLoss() {
+    return version >= 4 && lossTimeMs == null && rules.version() == 0;
   }
 
   public int version() {
@@ -263,18 +271,30 @@ public final class JobState {
     }
   }
 
-  private void addResults(int partition, byte[] deltas, Watermark horizon, boolean hasGap) {
+  private void addResults(
+      int partition, byte[] deltas, Watermark horizon, boolean hasGap, boolean isDeferred) {
     // Whatever the writer's clock says, an event belongs neither to
     // an evaluated window nor to the future.
     long minSecond = horizon.timeMs() / 1000;
     long nowSecond = getNowSecond();
+    Supplier<CommitTimes> createTimes =
+        writerClocks.beginCommit(partition, isDeferred, minSecond, nowSecond);
+    Map<RuleState, CommitTimes> timesByRule = new HashMap<>();
     rules.addDeltas(
         deltas,
-        second ->
-            version >= 4
-                ? writerClocks.convertSecond(partition, second, minSecond, nowSecond)
-                : Math.clamp(second, minSecond, nowSecond),
+        (rule, second) -> {
+          if (version < 4) {
+            return Math.clamp(second, minSecond, nowSecond);
+          }
+          timesByRule.computeIfAbsent(rule, _ -> createTimes.get()).addAppendSecond(second);
+          if (!isDeferred) {
+            writerClocks.recordAppendSecond(partition, second);
+          }
+          return writerClocks.convertSecond(partition, second, minSecond, nowSecond);
+        },
         nowSecond);
+    timesByRule.forEach(
+        (rule, times) -> rule.recordTimeError(times.computeErrorSeconds(), nowSecond));
     if (hasGap) {
       rules
           .environments()
@@ -305,6 +325,13 @@ public final class JobState {
 
   private boolean resolvesDeletedRules() {
     return version >= 3;
+  }
+
+  private void applyLoss(JobRecord.Loss loss) {
+    if (acceptsLoss()) {
+      lossTimeMs = loss.timeMs();
+      rules.outbox().addNotifications(loss.resolutions());
+    }
   }
 
   private void applyGap(JobRecord.Gap gap) {

@@ -131,6 +131,12 @@ public final class RuleEvaluator {
       if (index == 0) {
         problem = sum.getProblem();
       }
+      if (history.misplacedSecond() != null
+          && window.getRangeStart(second) <= history.misplacedSecond()) {
+        problem =
+            "a clock was wrong while the jobs were behind, so it neither fires nor resolves until the events of that time have left the window; shorten time_range to resume sooner";
+        return;
+      }
       AlertPolicy policy = history.selectPolicy(second, currentPolicy);
       PartialAggregate period =
           stateVersion == 1
@@ -144,10 +150,9 @@ public final class RuleEvaluator {
         }
         boolean isFiring = firingKeys.contains(key);
         boolean hadValue = isFiring || knownKeys.contains(key);
-        // Release 0.1.0 folds the same records, and has no value for a sum of nothing.
         Optional<Number> violation =
-            stateVersion == 1 && sum.getValue(key, 0) == null
-                ? Optional.empty()
+            stateVersion == 1
+                ? policy.condition().findVersion1Violation(sum, key, period)
                 : policy.condition().findViolation(sum, key, period, hadValue);
         if (violation.isPresent() != isFiring
             && permitsTransition(second, policy, sum, key)

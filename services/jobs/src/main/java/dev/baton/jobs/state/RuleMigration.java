@@ -70,6 +70,7 @@ final class RuleMigration {
         && current.getDueSecond() < getEditSecond() - PendingEdit.TOLERANCE_SECONDS
         && !current.rule().spec().disabled()
         && (!keepsCounts
+            || current.alerts().stream().anyMatch(alert -> alert.history().isFull())
             || next.spec().disabled()
             || !listDurations(current.rule()).equals(listDurations(next)));
   }

@@ -2,12 +2,12 @@ package dev.baton.jobs.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.jobs.rule.CountingOptions;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
-import dev.baton.scan.metric.MetricMode;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -175,12 +175,12 @@ public final class RuleSet {
   }
 
   /** {@code convertSecond} maps an append time to job time. */
-  void addDeltas(byte[] deltas, LongUnaryOperator convertSecond, long nowSecond) {
+  void addDeltas(byte[] deltas, ToLongBiFunction<RuleState, Long> convertSecond, long nowSecond) {
     Deltas.decodeDeltas(
         deltas,
         index.rulesByNumber(),
         (rule, delta) -> {
-          long second = convertSecond.applyAsLong(delta.second());
+          long second = convertSecond.applyAsLong(rule, delta.second());
           index.updateRule(
               rule,
               nowSecond,
@@ -386,7 +386,10 @@ public final class RuleSet {
                 ? null
                 : new MeasurementPlan(
                     measurements,
-                    stateVersion >= 4 ? MetricMode.VALUES_WITH_UNITS : MetricMode.STORED_VALUES));
+                    number ->
+                        CountingOptions.of(
+                            requireNonNull(index.rulesByNumber().get(number)).rule(),
+                            stateVersion)));
   }
 
   private EnvironmentState getOrCreateEnvironment(RuleGroup group) {

@@ -271,6 +271,19 @@ final class RuleState {
     alerts.forEach(alert -> alert.recordRestart(endSecond));
   }
 
+  /**
+   * Events up to now may be misplaced by {@code errorSeconds}, which matters beyond a window's
+   * precision.
+   */
+  void recordTimeError(long errorSeconds, long nowSecond) {
+    for (AlertState alert : alerts) {
+      if (errorSeconds * Window.MAX_BUCKETS_PER_RANGE > alert.policy().rangeSeconds()) {
+        alert.recordMisplacement(nowSecond);
+        recordSkippedEvaluations(nowSecond + alert.policy().rangeSeconds());
+      }
+    }
+  }
+
   void activateIfCovered(Watermark covered, long nowSecond) {
     if (!isActive() && covered.ruleSetVersion() >= measurementNumber) {
       activeSecond = nowSecond;

@@ -3,6 +3,8 @@ package dev.baton.jobs.state;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relates the append times of the log's writers to job time. Part of the {@link JobState} from
@@ -15,21 +17,41 @@ final class WriterClocks {
   /**
    * @param offsetSeconds by data partition, what is added to its append times; absent for 0
    * @param tickAppendTimeMs the append time of the latest tick, or 0
+   * @param lastAppendSeconds by data partition, that of its last result that was not deferred
    */
-  record Snapshot(Map<Integer, Long> offsetSeconds, long tickAppendTimeMs) {
-    static final Snapshot EMPTY = new Snapshot(Map.of(), 0);
+  record Snapshot(
+      Map<Integer, Long> offsetSeconds,
+      long tickAppendTimeMs,
+      @Nullable Map<Integer, Long> lastAppendSeconds) {
+    static final Snapshot EMPTY = new Snapshot(Map.of(), 0, Map.of());
   }
 
   private final Map<Integer, Long> offsetSeconds;
+  private final Map<Integer, Long> lastAppendSeconds;
   private long tickAppendTimeMs;
 
   WriterClocks(Snapshot snapshot) {
     offsetSeconds = new TreeMap<>(snapshot.offsetSeconds());
+    lastAppendSeconds =
+        new TreeMap<>(Objects.requireNonNullElse(snapshot.lastAppendSeconds(), Map.of()));
     tickAppendTimeMs = snapshot.tickAppendTimeMs();
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(new TreeMap<>(offsetSeconds), tickAppendTimeMs);
+    return new Snapshot(
+        new TreeMap<>(offsetSeconds), tickAppendTimeMs, new TreeMap<>(lastAppendSeconds));
+  }
+
+  /** Call before {@link #convertSecond} gets the commit's seconds. */
+  Supplier<CommitTimes> beginCommit(
+      int partition, boolean isDeferred, long minSecond, long maxSecond) {
+    long lastSecond = isDeferred ? 0 : lastAppendSeconds.getOrDefault(partition, 0L);
+    long maxAppendSecond = maxSecond - Math.min(0, offsetSeconds.getOrDefault(partition, 0L));
+    return () -> new CommitTimes(maxSecond - minSecond, lastSecond, maxAppendSecond);
+  }
+
+  void recordAppendSecond(int partition, long second) {
+    lastAppendSeconds.put(partition, second);
   }
 
   /**

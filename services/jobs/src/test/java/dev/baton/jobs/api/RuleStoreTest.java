@@ -12,10 +12,14 @@ import dev.baton.jobs.state.RuleCosts;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.WallClocks;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -24,11 +28,13 @@ import org.junit.jupiter.api.Test;
 
 class RuleStoreTest {
   private final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
+  private final List<CompletableFuture<Long>> controllerClocks = new ArrayList<>();
   private final RuleStore store =
       new RuleStore(
           metadata,
           FeatureGate.ALL_ENABLED,
-          new DeletionIndex(metadata.watchTable(Tables.DELETIONS).join(), _ -> {}));
+          new DeletionIndex(metadata.watchTable(Tables.DELETIONS).join(), _ -> {}),
+          () -> WallClocks.awaitMedianTimeMs(controllerClocks, System.currentTimeMillis()));
 
   @Test
   void refusesAThirdConcurrentListingOfOneEnvironmentOnly() {
@@ -65,6 +71,29 @@ class RuleStoreTest {
     while (isAccepted(
         () -> store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL)))) {}
     assertThat(countFilters(environment)).isBetween(16_384L - 15, 16_384L);
+  }
+
+  @Test
+  void newRuleThatFitsNoShareIsCheckedAgainstTheTotal() {
+    Environment environment = new Environment(1, "environment", List.of(0), List.of());
+    for (int index = 0; index < 300; index++) {
+      store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL));
+    }
+    while (isAccepted(
+        () -> store.createRule(environment, "api", createTrigger(10, FilterOperator.MATCHES)))) {}
+
+    assertThat(countFilters(environment)).isBetween(16_384L - 499, 16_384L);
+  }
+
+  @Test
+  void editHasTheControllersTimeIfThisClockIsBehind() {
+    Environment environment = new Environment(1, "environment", List.of(0), List.of());
+    Rule rule = store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL));
+    long timeMs = rule.revision() + 3_600_000;
+    controllerClocks.addAll(Collections.nCopies(2, CompletableFuture.completedFuture(timeMs)));
+    controllerClocks.add(new CompletableFuture<>());
+
+    assertThat(store.replaceRule(environment, rule, rule.spec()).revision()).isEqualTo(timeMs);
   }
 
   private long countFilters(Environment environment) {

@@ -191,6 +191,17 @@ class AlertEvaluationTest {
   }
 
   @Test
+  void budgetRateFiresAtExactlyItsThreshold() {
+    cluster.putRule("rule", SloSpec.class, TestRules.formatSlo(1).replace("50000", "500500"));
+    cluster.waitUntilActive("rule");
+    cluster.sendEvents(0, 18_999, 200);
+    cluster.sendEvents(0, 1_001, 500);
+    simulation.advanceTime(5_000);
+
+    assertThat(cluster.listNotifications("rule")).containsExactly(FIRING);
+  }
+
+  @Test
   void survivesExtremeDefinitionAndValues() {
     cluster.putRule(
         "rule",

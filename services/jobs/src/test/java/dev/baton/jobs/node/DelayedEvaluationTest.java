@@ -27,6 +27,25 @@ class DelayedEvaluationTest extends SingleRuleFixture {
     assertThat(cluster.received).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-120000, 0", "120000, 0", "0, -120000"})
+  void clockThatChangesDuringAnOutageCausesNoAlert(long writerErrorMs, long otherErrorMs) {
+    putSteadyTrafficTriggers();
+    runDuringOutage(
+        true,
+        () -> {
+          sendTraffic(15);
+          cluster.shiftAllWallClocks(otherErrorMs);
+          cluster.logServer.shiftWallClock(writerErrorMs - otherErrorMs);
+          sendTraffic(15);
+        });
+    assertThat(cluster.received).isEmpty();
+    assertThat(listWarningCodes()).containsExactly("evaluations_skipped");
+
+    simulation.advanceTime(20_000);
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
   @Test
   void lastingJumpOfAllClocksCausesNoAlertAndEndsWithRightTimes() {
     putSteadyTrafficTriggers();
@@ -145,6 +164,23 @@ class DelayedEvaluationTest extends SingleRuleFixture {
     assertThat(cluster.received)
         .extracting(sent -> sent.incident().condition())
         .containsOnly("COUNT > 700 over 20 s");
+  }
+
+  @Test
+  void fifthEditDoesNotJudgeTheTimeBeforeIt() {
+    putTrigger(formatCountTrigger(">", 5_000, 10));
+    simulation.advanceTime(30_000);
+    cluster.getProcess("job-2").crash();
+    for (int threshold : List.of(5_001, 5_002, 5_003, 5_004, 500)) {
+      cluster.sendEvents(0, 1_000, 200);
+      simulation.advanceTime(20_000);
+      putTrigger(formatCountTrigger(">", threshold, 10));
+    }
+    cluster.restartNode("job-2");
+    simulation.advanceTime(20_000);
+    cluster.waitUntilActive("rule");
+
+    assertThat(listNotifications()).isEmpty();
   }
 
   @Test

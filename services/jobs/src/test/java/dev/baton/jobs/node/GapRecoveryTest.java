@@ -162,6 +162,19 @@ class GapRecoveryTest {
   }
 
   @Test
+  void discardedLogIsAGapAndResolvesAlerts() {
+    cluster.putRule("firing", TriggerSpec.class, TestRules.formatCountTrigger(">", 0, 60));
+    cluster.waitUntilActive("firing");
+    cluster.sendEvents(0, 1, 200);
+    simulation.advanceTime(10_000);
+    cluster.discardLog();
+    simulation.advanceTime(20_000);
+
+    assertThat(cluster.listNotifications("firing")).hasSize(2);
+    assertIncomplete();
+  }
+
+  @Test
   void gracefulRestartsKeepTheState() {
     cluster.nodesWithoutLog.addAll(NODE_NAMES);
     NODE_NAMES.forEach(cluster::restartNodeGracefully);

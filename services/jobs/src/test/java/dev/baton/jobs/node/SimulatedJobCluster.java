@@ -57,11 +57,11 @@ final class SimulatedJobCluster {
   static final List<Integer> ALL_PARTITIONS = List.of(0, 1, 2);
   static final int SYSTEM_PARTITION = 2;
   static final int ENVIRONMENT_ID = 7;
-  private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, 1, "blue");
+  private ClusterSettings settings = new ClusterSettings("cluster", 2, 1, "blue");
 
   final SimulatedNetwork network;
   final SimulatedProcess logServer;
-  final InMemoryPartitionedLog log;
+  InMemoryPartitionedLog log;
 
   /** Every request that reached a recipient, repeats included. */
   final List<Notification> received = new ArrayList<>();
@@ -153,7 +153,7 @@ final class SimulatedJobCluster {
         new JobNode(
             new JobContext(
                 name,
-                SETTINGS,
+                settings,
                 () -> featureLevels.get(name),
                 limitsByNode.apply(name),
                 process,
@@ -219,6 +219,23 @@ final class SimulatedJobCluster {
   void abandonLog() {
     sendEvents(SYSTEM_PARTITION, 1, 200);
     ALL_PARTITIONS.forEach(this::abandonPartition);
+  }
+
+  /** Has the effect of {@code restore --discard-log} from a backup of this moment. */
+  void discardLog() {
+    processes.values().forEach(SimulatedProcess::crash);
+    simulation.advanceTime(10_000);
+    metadata
+        .store()
+        .readTable(Tables.CONSUMERS)
+        .join()
+        .forEach((key, entry) ->
+            metadata.store().commit(List.of(Tables.CONSUMERS.delete(key, entry.version()))).join());
+    log = new InMemoryPartitionedLog(logServer);
+    settings =
+        settings.withLogRestart(
+            new ClusterSettings.LastLogRestart(readWallClockMs(), false), "blue");
+    NODE_NAMES.forEach(this::restartNode);
   }
 
   void abandonPartition(int partition) {

@@ -40,7 +40,17 @@ class GroupedAggregationTest {
 
   @Test
   void nullValueIsInTheNullGroupUnlikeItsText() {
-    byte[] value = "null".getBytes(UTF_8);
+    assertThat(readJsonAndTextKeys("null", true)).containsExactly("[null]", "[\"null\"]");
+  }
+
+  @Test
+  void arrayDiffersFromItsTextExceptInAnOlderRule() {
+    assertThat(readJsonAndTextKeys("[1]", true)).doesNotHaveDuplicates();
+    assertThat(readJsonAndTextKeys("[1]", false)).containsOnly("[\"[1]\"]");
+  }
+
+  private static String[] readJsonAndTextKeys(String json, boolean tagsJson) {
+    byte[] value = json.getBytes(UTF_8);
     BlockBuilder builder = new BlockBuilder();
     builder.setDataset(value, 0, value.length);
     builder.beginRow();
@@ -54,8 +64,7 @@ class GroupedAggregationTest {
     RowSelection rows = new RowSelection();
     rows.selectAll(block);
 
-    assertThat(GroupKeys.readKeys(block, rows, List.of("status")))
-        .containsExactly("[null]", "[\"null\"]");
+    return GroupKeys.readKeys(block, rows, List.of("status"), tagsJson);
   }
 
   @Test

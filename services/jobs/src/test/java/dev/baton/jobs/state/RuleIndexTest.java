@@ -87,7 +87,7 @@ class RuleIndexTest {
           rules.addDeltas(
               Deltas.encodeDeltas(
                   List.of(new Deltas.Delta(number, second, new Subtotal(1, 1, 1, 1, new byte[0])))),
-              appendSecond -> appendSecond,
+              (_, appendSecond) -> appendSecond,
               second);
     }
   }
