@@ -24,6 +24,7 @@ public final class NodeHealth {
   private final HeadroomMeter headroomMeter = new HeadroomMeter();
   private volatile @Nullable Headroom headroom;
   private volatile boolean isAboveShare;
+  private volatile boolean isLinkFull;
   private volatile NodeStatus.Phase phase = NodeStatus.Phase.STARTING;
 
   /** Adds a non-blocking check that returns the reasons why the node is not ready. */
@@ -93,6 +94,11 @@ public final class NodeHealth {
     return Objects.requireNonNullElse(headroom, Headroom.UNMEASURED);
   }
 
+  /** Sets {@link NodeLoad#isLinkFull}. */
+  public void setLinkFull(boolean isLinkFull) {
+    this.isLinkFull = isLinkFull;
+  }
+
   public void setAboveShare(boolean isAboveShare) {
     this.isAboveShare = isAboveShare;
   }
@@ -125,7 +131,7 @@ public final class NodeHealth {
         listPartitions(),
         listConditions(),
         measureLatencyMs().stream()
-            .mapToObj(latencyMs -> new NodeLoad(coreCount, latencyMs))
+            .mapToObj(latencyMs -> new NodeLoad(coreCount, latencyMs, isLinkFull))
             .findAny()
             .orElse(null),
         headroom);

@@ -100,6 +100,8 @@ public enum Feature {
 
   /** Nodes report their idle CPU to the controller and to their standbys. */
   HEADROOM(3),
+  /** Ingest nodes tell repair, copies and catch-up reads whether their links are full. */
+  FULL_LINK_REPORTS(4),
 
   /** An abandoned segment keeps the records that its log cluster still has. */
   PARTIAL_ABANDONMENT(4),

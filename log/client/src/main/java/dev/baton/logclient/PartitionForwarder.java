@@ -34,6 +34,7 @@ final class PartitionForwarder {
 
   /** A batch, and the monotonic times at which it arrived and after which it is never sent. */
   record HeldBatch(
+      int partition,
       Batch batch,
       MapCondition condition,
       long arrivalMs,
@@ -75,7 +76,6 @@ final class PartitionForwarder {
     this.lookup = lookup;
     this.partition = partition;
     this.timer = new DeadlineTimer(loop, this::checkHeldBatches);
-    directory.setListener(partition, () -> loop.execute(this::sendBatches));
   }
 
   void addBatch(HeldBatch held) {
@@ -89,7 +89,8 @@ final class PartitionForwarder {
     return oldest == null ? 0 : loop.monotonicMs() - oldest.arrivalMs();
   }
 
-  private void sendBatches() {
+  /** Must also be called when the ownership of the partition has changed. */
+  void sendBatches() {
     updateTarget();
     long nowMs = loop.monotonicMs();
     while (!unsent.isEmpty() && nowMs >= nextSendMs && hasSendCapacity()) {

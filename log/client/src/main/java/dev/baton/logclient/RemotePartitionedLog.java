@@ -40,6 +40,7 @@ import dev.baton.metadata.registry.MetadataRouteStore;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeHealth;
 import dev.baton.transport.rpc.RpcRouter;
 import java.util.HashMap;
@@ -70,6 +71,11 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final ReadReporter readReporter;
   private final DuplicateMarker duplicateMarker;
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
+  private final Map<String, ForwardingWindow> windowsByWriter = new HashMap<>();
+
+  /** The only window in which batches of each partition may be waiting. */
+  private final Map<Integer, ForwardingWindow> windowsByPartition = new HashMap<>();
+
   private long heldBytes;
 
   /** Blocks until the routes, placements and nodes have loaded. */
@@ -96,7 +102,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
             new MetadataRouteStore(cluster.metadata(), routes, features),
             new TailPoller(loop, transport, directory, readerLookup),
             this::readRetainedRecords,
-            new ReadScheduler(loop),
+            new ReadScheduler(loop, FullLinkPoller.createPacer(cluster, loop::monotonicMs)),
             new ReadAheadBudget(MemoryPool.READ_AHEAD.limitBytes()),
             new LargeBatchBudget(loop, MemoryPool.READ_AHEAD.limitBytes()));
     this.routeSubscription =
@@ -246,7 +252,7 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
     long nowMs = loop.monotonicMs();
     PartitionForwarder.HeldBatch held =
         new PartitionForwarder.HeldBatch(
-            batch, condition, nowMs, nowMs + timeoutMs, new CompletableFuture<>());
+            partition, batch, condition, nowMs, nowMs + timeoutMs, new CompletableFuture<>());
     loop.execute(() -> holdBatch(partition, held));
     return held.ack();
   }
@@ -262,12 +268,46 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
     int byteCount = BinaryFields.measureBatch(held.batch());
     heldBytes += byteCount;
     held.ack().whenComplete((_, _) -> heldBytes -= byteCount);
-    forwarders
-        .computeIfAbsent(
-            partition,
-            _ ->
-                new PartitionForwarder(
-                    loop, transport, directory, producerLookup, partition, senderId))
-        .addBatch(held);
+    PartitionForwarder forwarder = getForwarder(partition);
+    if (held.condition().isLookup()) {
+      forwarder.addBatch(held);
+    } else {
+      assignWindow(partition).addBatch(held);
+    }
+  }
+
+  /** Returns the window of the partition's writer, and moves its waiting batches there. */
+  private ForwardingWindow assignWindow(int partition) {
+    ForwardingWindow window =
+        windowsByWriter.computeIfAbsent(
+            directory.getOwnership(partition).writer(),
+            writer ->
+                new ForwardingWindow(
+                    loop,
+                    writer,
+                    transport,
+                    held -> getForwarder(held.partition()).addBatch(held)));
+    ForwardingWindow previous = windowsByPartition.put(partition, window);
+    if (previous != null && !previous.equals(window)) {
+      previous.removeBatches(partition).forEach(window::addBatch);
+    }
+    return window;
+  }
+
+  private PartitionForwarder getForwarder(int partition) {
+    return forwarders.computeIfAbsent(partition, this::createForwarder);
+  }
+
+  private PartitionForwarder createForwarder(int partition) {
+    PartitionForwarder forwarder =
+        new PartitionForwarder(loop, transport, directory, producerLookup, partition, senderId);
+    directory.setListener(
+        partition,
+        () ->
+            loop.execute(() -> {
+              forwarder.sendBatches();
+              assignWindow(partition);
+            }));
+    return forwarder;
   }
 }

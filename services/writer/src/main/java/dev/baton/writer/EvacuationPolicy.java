@@ -37,11 +37,17 @@ final class EvacuationPolicy {
 
   private final SupervisorContext host;
   private final LocalHealth health;
+  private final FullLinkDetector fullLinks;
   private final BooleanSupplier isSaturated;
   private final Map<String, ClusterFailureDetector> detectors = new TreeMap<>();
   private List<String> clustersWithoutQuorum = List.of();
 
-  EvacuationPolicy(SupervisorContext host, LocalHealth health, BooleanSupplier isSaturated) {
+  EvacuationPolicy(
+      SupervisorContext host,
+      LocalHealth health,
+      FullLinkDetector fullLinks,
+      BooleanSupplier isSaturated) {
+    this.fullLinks = fullLinks;
     this.health = health;
     this.isSaturated = isSaturated;
     this.host = host;
@@ -72,6 +78,7 @@ final class EvacuationPolicy {
         detectors.entrySet().stream()
             .filter(entry -> entry.getValue().probe().getAvailability() == Availability.NO_QUORUM)
             .map(Map.Entry::getKey)
+            .filter(logCluster -> !fullLinks.isLinkFull(logCluster))
             .toList();
     Map<String, List<PartitionEvacuator>> evacuatorsByCluster = new HashMap<>();
     for (PartitionAgent agent : agents) {
@@ -167,8 +174,13 @@ final class EvacuationPolicy {
     return Optional.empty();
   }
 
+  /** A wait on a full link is no evidence, because every destination is behind that link too. */
   private long measureStallMs(PartitionEvacuator evacuator) {
-    return health.excludePause(evacuator.measureStallMs());
+    long stallMs = health.excludePause(evacuator.measureStallMs());
+    return stallMs < ClusterFailure.NO_FAILOVER.minStallMs
+            && evacuator.findLogCluster().filter(fullLinks::isLinkFull).isPresent()
+        ? 0
+        : stallMs;
   }
 
   private Optional<Route> findRoute(int partition) {

@@ -31,6 +31,7 @@ final class FailureEvidence {
 
   private Collection<List<String>> peersByZone = List.of();
   private long lastReceiptMs = Long.MIN_VALUE / 2;
+  private boolean wasLinkFull;
 
   FailureEvidence(
       SupervisorContext host,
@@ -79,6 +80,11 @@ final class FailureEvidence {
     return health.readRunningMs() - lastReceiptMs;
   }
 
+  /** Returns whether load has filled this node's own link in the last few seconds. */
+  boolean wasLinkFull() {
+    return wasLinkFull;
+  }
+
   MetadataProbe metadata() {
     return metadata;
   }
@@ -107,9 +113,10 @@ final class FailureEvidence {
   }
 
   /** Returns for how long the tick counts against a log cluster: less under overload. */
-  long recordTick() {
+  long recordTick(boolean wasLinkFull) {
+    this.wasLinkFull = wasLinkFull;
     appendDurationsMs.clear();
-    health.recordTick(peersByZone);
+    health.recordTick(peersByZone, wasLinkFull);
     long timeoutMs =
         Math.max(
             timeouts.replyTimeoutMs() + health.state().extraTimeoutMs(),

@@ -16,6 +16,8 @@ final class LocalHealth {
   /** Under overload the longest round trips are about this multiple of the usual one. */
   private static final int TIMEOUT_PER_DELAY = 20;
 
+  private static final int TIMEOUT_PER_LINK_DELAY = 3;
+
   private static final long MIN_PAUSE_MS = 2_000;
   private static final long MAX_RESUMING_MS = 10_000;
 
@@ -77,7 +79,7 @@ final class LocalHealth {
   }
 
   /** Updates the state. {@code peersByZone} are the nodes that receive this one's heartbeats. */
-  void recordTick(Collection<List<String>> peersByZone) {
+  void recordTick(Collection<List<String>> peersByZone, boolean wasLinkFull) {
     long elapsedMs = monotonicMs.getAsLong() - lastTickMs;
     long stepMs = Math.min(elapsedMs, timeouts.slowMs());
     lastTickMs += elapsedMs;
@@ -91,10 +93,13 @@ final class LocalHealth {
           Math.max(resumingEndMs, pauseEndMs + Math.min(elapsedMs / 3, MAX_RESUMING_MS));
     }
     List<String> names = peersByZone.stream().flatMap(List::stream).toList();
-    long extraTimeoutMs = computeExtraTimeoutMs(peersByZone);
+    long extraTimeoutMs = computeExtraTimeoutMs(peersByZone, wasLinkFull);
     if (runningMsAtLastTick < resumingEndMs) {
       state = new Resuming(runningMsAtLastTick - pauseEndMs);
-    } else if (peersByZone.size() > 1 && names.stream().allMatch(peers::isLate)) {
+    } else if (peersByZone.size() > 1
+        && names.stream()
+            .allMatch(
+                name -> wasLinkFull ? !peers.getState(name).isResponsive() : peers.isLate(name))) {
       state = new Isolated(extraTimeoutMs);
       if (names.stream()
           .allMatch(name ->
@@ -108,12 +113,20 @@ final class LocalHealth {
     }
   }
 
-  private long computeExtraTimeoutMs(Collection<List<String>> peersByZone) {
+  private long computeExtraTimeoutMs(Collection<List<String>> peersByZone, boolean wasLinkFull) {
     long roundTripMs =
         peersByZone.stream()
             .mapToLong(zone -> Medians.findLower(zone.stream().mapToLong(peers::getRoundTripMs)))
             .min()
             .orElse(0);
+    if (wasLinkFull) {
+      // Unlike the wait for a core, the queue of a link varies little between round trips.
+      roundTripMs =
+          Math.min(
+              roundTripMs,
+              Math.max(timeouts.saturatedReplyTimeoutMs(), TIMEOUT_PER_LINK_DELAY * roundTripMs)
+                  / TIMEOUT_PER_DELAY);
+    }
     // A round trip waits for two loops.
     long delayMs = Math.max(roundTripMs, Math.round(2 * meanLatenessMs));
     return Math.clamp(TIMEOUT_PER_DELAY * delayMs, timeouts.replyTimeoutMs(), timeouts.maxWaitMs())

@@ -7,6 +7,7 @@ import dev.baton.logclient.protocol.HeartbeatReply;
 import dev.baton.logclient.protocol.HeartbeatRequest;
 import dev.baton.logclient.protocol.Ownership;
 import dev.baton.logclient.protocol.WriterMethods;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionStatus;
@@ -41,6 +42,7 @@ public final class PartitionSupervisor {
   private final ActiveAgents active;
   private final WriterEndpoints endpoints;
   private final WindowBudget budget;
+  private final FullLinkDetector fullLinks;
   private final EvacuationPolicy evacuations;
   private final RetentionManager retention;
   private final FailureEvidence evidence;
@@ -62,9 +64,10 @@ public final class PartitionSupervisor {
     LocalHealth health = new LocalHealth(TIMEOUTS, host.loop()::monotonicMs);
     PeerHeadroom headroom = new PeerHeadroom(host, node);
     PeerLoss loss = new PeerLoss(host, node);
+    this.fullLinks = new FullLinkDetector(host, node);
     this.evacuations =
         new EvacuationPolicy(
-            host, health, () -> headroom.doesLoadExplainStalls() || loss.hasLossyLink());
+            host, health, fullLinks, () -> headroom.doesLoadExplainStalls() || loss.hasLossyLink());
     this.evidence =
         new FailureEvidence(
             host,
@@ -74,7 +77,11 @@ public final class PartitionSupervisor {
             loss,
             name -> evacuations.getDetector(name).probe(),
             this::listWriters);
-    this.retention = new RetentionManager(host, name -> evacuations.getDetector(name).probe());
+    this.retention =
+        new RetentionManager(
+            host,
+            FullLinkPoller.createPacer(node.cluster(), host.loop()::monotonicMs),
+            name -> evacuations.getDetector(name).probe());
     this.agents =
         IntStream.range(0, host.settings().totalPartitionCount())
             .mapToObj(
@@ -82,7 +89,7 @@ public final class PartitionSupervisor {
             .toList();
 
     this.active = new ActiveAgents(host, agents);
-    this.endpoints = new WriterEndpoints(host, agents, () -> isStopping);
+    this.endpoints = new WriterEndpoints(host, agents, () -> isStopping, fullLinks);
     this.heartbeats =
         new BatchedPoll<>(
             host.loop(),
@@ -125,7 +132,8 @@ public final class PartitionSupervisor {
 
   private void runTick() {
     long nowMs = host.loop().monotonicMs();
-    long runningMs = evidence.recordTick();
+    long runningMs = evidence.recordTick(fullLinks.wasAnyLinkFull());
+    fullLinks.recordTick(listWriters());
     active.runTick();
     evacuations.startEvacuations(active.listAgents(), runningMs);
     retention.runDueSteps();

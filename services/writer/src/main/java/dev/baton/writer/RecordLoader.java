@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.RepeatedStep;
+import dev.baton.common.TransferPacer;
 import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
@@ -54,6 +55,7 @@ final class RecordLoader {
   private static final long MAX_LAG_EVENT_COUNT = 100_000;
 
   private final SupervisorContext host;
+  private final TransferPacer pacer;
   private final RetainedRecords retained;
   private final RepeatedStep planStep;
 
@@ -64,7 +66,8 @@ final class RecordLoader {
   private boolean isLoading;
   private long nextScanMs = Long.MIN_VALUE;
 
-  RecordLoader(SupervisorContext host) {
+  RecordLoader(SupervisorContext host, TransferPacer pacer) {
+    this.pacer = pacer;
     this.host = host;
     this.retained = host.writers().retainedRecords();
     this.planStep =
@@ -203,8 +206,10 @@ final class RecordLoader {
               if (failure != null) {
                 LOG.debug("Cannot load {}", read, failure);
               }
-              long pauseMs = PAUSE_FACTOR * (host.loop().monotonicMs() - startMs);
-              host.loop().schedule(Math.min(pauseMs, MAX_PAUSE_MS), this::endPause);
+              long durationMs = host.loop().monotonicMs() - startMs;
+              long pauseMs = Math.min(PAUSE_FACTOR * durationMs, MAX_PAUSE_MS);
+              host.loop()
+                  .schedule(Math.max(pauseMs, pacer.computePauseMs(durationMs)), this::endPause);
             },
             host.loop());
   }

@@ -2,6 +2,7 @@ package dev.baton.writer;
 
 import dev.baton.common.Feature;
 import dev.baton.common.RepeatedStep;
+import dev.baton.common.TransferPacer;
 import dev.baton.common.Versioned;
 import dev.baton.log.Position;
 import dev.baton.log.segment.SegmentId;
@@ -34,12 +35,13 @@ final class RetentionManager {
   private final RecordLoader loader;
   private final CopyScheduler copies;
 
-  RetentionManager(SupervisorContext host, Function<String, ClusterProbe> probes) {
+  RetentionManager(
+      SupervisorContext host, TransferPacer pacer, Function<String, ClusterProbe> probes) {
     this.host = host;
     this.retained = host.writers().retainedRecords();
     this.releaseStep =
         new RepeatedStep(host.loop(), "read the consumers' progress", this::followConsumers);
-    this.loader = new RecordLoader(host);
+    this.loader = new RecordLoader(host, pacer);
     this.copies = new CopyScheduler(host, probes, committedPositions);
   }
 

@@ -15,6 +15,7 @@ import dev.baton.logclient.protocol.TailReport;
 import dev.baton.logclient.protocol.TailRequest;
 import dev.baton.logclient.protocol.WriterMethods;
 import dev.baton.logclient.protocol.WriterTransport;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import java.util.ArrayList;
@@ -37,11 +38,17 @@ final class WriterEndpoints {
   private final List<PartitionAgent> agents;
   private final BooleanSupplier isStopping;
 
+  private final FullLinkDetector fullLinks;
   private final UsageEndpoints usage;
   private final AppendEndpoint appends;
   private final LastKnownTails lastKnownTails;
 
-  WriterEndpoints(SupervisorContext host, List<PartitionAgent> agents, BooleanSupplier isStopping) {
+  WriterEndpoints(
+      SupervisorContext host,
+      List<PartitionAgent> agents,
+      BooleanSupplier isStopping,
+      FullLinkDetector fullLinks) {
+    this.fullLinks = fullLinks;
 
     this.isStopping = isStopping;
     this.host = host;
@@ -56,6 +63,10 @@ final class WriterEndpoints {
     transport.serveProducerMethods(node, appends::handleAppend, this::handleTails);
     usage.serveMethods(node);
     transport.serveRelayMethods(node);
+    node.rpc()
+        .addMethod(
+            FullLinkPoller.METHOD,
+            _ -> CompletableFuture.completedFuture(fullLinks.createReport()));
     transport.serveMethod(node, WriterMethods.TAIL, this::handleTails);
     transport.serveMethod(
         node,
@@ -106,7 +117,7 @@ final class WriterEndpoints {
               isStopping.getAsBoolean(),
               findWriting(request.partition())
                   .filter(_ -> reportsProgress)
-                  .map(writing -> writing.writer().measureAppendAgeMs())
+                  .map(writing -> fullLinks.measureUnexplainedAgeMs(writing.writer()))
                   .orElse(0L),
               delta));
     }

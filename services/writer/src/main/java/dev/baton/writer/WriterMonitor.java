@@ -89,7 +89,8 @@ final class WriterMonitor {
     if (reply.delta() != null) {
       // A batch waits for both. A slow link alone is a matter for the relays.
       boolean isAppendLate = reply.appendAgeMs() >= timeouts.slowMs();
-      long waitMs = reply.appendAgeMs() + (isAppendLate ? roundTripMs : 0);
+      long waitMs =
+          reply.appendAgeMs() + (isAppendLate && !evidence.wasLinkFull() ? roundTripMs : 0);
       lastProgressMs = nowMs - evidence.health().excludePause(waitMs);
       hasWriterReplacedThisNode = false;
     }
@@ -130,6 +131,8 @@ final class WriterMonitor {
         !isStarved
             && (stallMs >= timeouts.slowMs() || evidence.peers().isLate(writer))
             && (evidence.headroom().isTakeoverDeferred(writer) || evidence.loss().hasLossyLink());
+    // This node would send the stalled writer's appends over a link that is full already.
+    isDeferred |= stallMs >= timeouts.slowMs() && evidence.wasLinkFull();
     // The reference costs a trial segment, so it is taken only shortly before it is needed.
     long referenceStallMs =
         isDeferred ? timeouts.maxStallMs() - timeouts.stallMs() : timeouts.slowMs();

@@ -31,6 +31,12 @@ final class BookieStates {
     responsive.remove(bookie);
   }
 
+  /** Returns whether {@code bookie} is responsive, and in this process's zone. */
+  boolean isLocal(String bookie) {
+    Poll poll = responsive.get(bookie);
+    return poll != null && poll.isLocal();
+  }
+
   boolean isWritable(String bookie) {
     Poll poll = responsive.get(bookie);
     return poll != null && poll.isWritable();

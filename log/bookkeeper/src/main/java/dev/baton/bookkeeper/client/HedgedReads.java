@@ -4,6 +4,7 @@ import dev.baton.common.Cancellable;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.TransferPacer;
 import dev.baton.common.UnavailableException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,48 +22,69 @@ import org.jspecify.annotations.Nullable;
 final class HedgedReads {
   private static final long REPLY_TIMEOUT_MS = 120;
   private static final long MIN_PAUSE_MS = 100;
+  private static final long LOCAL_RETRY_DELAY_MS = 150;
 
   private final BookieConnections connections;
   private final BookieStates states;
+  private final TransferPacer pacer;
   private final EventLoop loop;
 
-  HedgedReads(BookieConnections connections, BookieStates states) {
+  HedgedReads(BookieConnections connections, BookieStates states, TransferPacer pacer) {
+    this.pacer = pacer;
     this.connections = connections;
     this.states = states;
     this.loop = connections.getLoop();
   }
 
-  /** Completes with an empty list only if every bookie replies that it lacks the entries. */
-  CompletableFuture<List<StoredEntry>> readEntries(List<String> bookies, EntryRange range) {
+  /**
+   * Completes with an empty list only if every bookie replies that it lacks the entries. While
+   * links are full, it waits until {@code localDeadlineMs} for entries that the local bookie lacks:
+   * they queue on the link that a remote read would cross again, once for each reader.
+   */
+  CompletableFuture<List<StoredEntry>> readEntries(
+      List<String> bookies, EntryRange range, long localDeadlineMs) {
     if (bookies.isEmpty()) {
       return CompletableFuture.failedFuture(
           new UnavailableException("no log server has started yet"));
     }
     Read read =
-        new Read(states.rankBookies(bookies), bookie -> connections.readEntries(bookie, range));
+        new Read(
+            states.rankBookies(bookies),
+            bookie -> connections.readEntries(bookie, range),
+            localDeadlineMs);
     loop.execute(read::askNextBookie);
     return read.result;
   }
 
   private final class Read {
     private final List<String> bookies;
+    private final long localDeadlineMs;
     private final Function<String, CompletableFuture<List<StoredEntry>>> reader;
     private final CompletableFuture<List<StoredEntry>> result = new CompletableFuture<>();
     private final AtomicInteger sentCount = new AtomicInteger();
     private final AtomicInteger missCount = new AtomicInteger();
     private volatile @Nullable Throwable lastFailure;
 
-    Read(List<String> bookies, Function<String, CompletableFuture<List<StoredEntry>>> reader) {
+    Read(
+        List<String> bookies,
+        Function<String, CompletableFuture<List<StoredEntry>>> reader,
+        long localDeadlineMs) {
+      this.localDeadlineMs = localDeadlineMs;
       this.bookies = bookies;
       this.reader = reader;
     }
 
     void askNextBookie() {
       int index = sentCount.getAndIncrement();
-      if (index >= bookies.size() || result.isDone()) {
+      if (index < bookies.size()) {
+        askBookie(bookies.get(index));
+      }
+    }
+
+    private void askBookie(String bookie) {
+      if (result.isDone()) {
         return;
       }
-      String bookie = bookies.get(index);
       AtomicBoolean hasMovedOn = new AtomicBoolean();
       long startMs = ThreadEventLoop.readMonotonicMs();
       ReadLoad load = states.getReadLoad(bookie);
@@ -77,6 +99,14 @@ final class HedgedReads {
             if (failure == null && !entries.isEmpty()) {
               load.recordLatency(ThreadEventLoop.readMonotonicMs() - startMs, queueLength);
               result.complete(entries);
+              return;
+            }
+            if (failure == null
+                && startMs < localDeadlineMs
+                && states.isLocal(bookie)
+                && pacer.isYielding()
+                && !hasMovedOn.getAndSet(true)) {
+              loop.schedule(LOCAL_RETRY_DELAY_MS, () -> askBookie(bookie));
               return;
             }
             recordMiss(failure);

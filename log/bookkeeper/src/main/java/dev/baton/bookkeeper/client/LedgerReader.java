@@ -24,6 +24,9 @@ final class LedgerReader implements SegmentReader {
   private static final long STRAGGLER_TIMEOUT_MS = 100;
   private static final long RECENT_MS = 1_000;
 
+  /** A reader that follows a lagging local bookie is at most twice this far behind. */
+  private static final long MAX_LOCAL_WAIT_MS = 2_000;
+
   private final SegmentId id;
   private final long ledgerId;
   private final LedgerTable ledgers;
@@ -33,6 +36,11 @@ final class LedgerReader implements SegmentReader {
 
   /** Until this time the unread entries are recent, because a read has just reached the end. */
   private volatile long recentUntilMs = Long.MIN_VALUE;
+
+  /** An end that a read has asked for, and until when reads below it wait for the local bookie. */
+  private long awaitedEndOffset;
+
+  private long localDeadlineMs;
 
   LedgerReader(
       SegmentId id, LedgerTable ledgers, BookieConnections connections, HedgedReads reads) {
@@ -70,7 +78,7 @@ final class LedgerReader implements SegmentReader {
     boolean isRecent = ThreadEventLoop.readMonotonicMs() < recentUntilMs;
     EntryRange range = new EntryRange(ledgerId, fromOffset, endOffset, maxBytes, isRecent);
     return reads
-        .readEntries(listBookies(), range)
+        .readEntries(listBookies(), range, updateLocalDeadline(range))
         .thenApply(entries -> {
           if (entries.isEmpty()) {
             throw new LostRecordsException(
@@ -135,6 +143,18 @@ final class LedgerReader implements SegmentReader {
           }
         }));
     return enoughReplies.handle((_, _) -> highestEnd.get());
+  }
+
+  private synchronized long updateLocalDeadline(EntryRange range) {
+    if (range.fromOffset() >= awaitedEndOffset) {
+      // A takeover reads up to one end only, and must not wait.
+      localDeadlineMs =
+          awaitedEndOffset == 0
+              ? Long.MIN_VALUE
+              : ThreadEventLoop.readMonotonicMs() + MAX_LOCAL_WAIT_MS;
+      awaitedEndOffset = range.endOffset();
+    }
+    return localDeadlineMs;
   }
 
   private List<String> listBookies() {

@@ -5,6 +5,7 @@ import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.common.Endpoint;
 import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.log.LogMismatchException;
@@ -19,6 +20,7 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.FullLinkPoller;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +53,11 @@ public final class LedgerStore implements SegmentStore {
     trims = new TrimBatcher(ledgers::trimLedgers);
     connections = new BookieConnections(logCluster.name(), cluster);
     BookieMonitor.startPolling(connections, states, cluster.zone());
-    reads = new HedgedReads(connections, states);
+    reads =
+        new HedgedReads(
+            connections,
+            states,
+            FullLinkPoller.createPacer(cluster, ThreadEventLoop::readMonotonicMs));
   }
 
   @Override

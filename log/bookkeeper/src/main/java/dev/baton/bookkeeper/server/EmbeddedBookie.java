@@ -15,6 +15,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.metadata.TableCache;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import io.netty.buffer.ByteBufAllocator;
@@ -103,7 +104,17 @@ final class EmbeddedBookie implements Service {
       ServerConfiguration configuration = BookieSettings.createConfiguration(settings, node);
       peers = new BookieConnections(settings.logCluster(), cluster);
       bookie = new GuardedBookie(storage, guard, diskSpace, this::getStatus, disk.isStale());
-      repairer = new LedgerRepairer(name, ledgers, table, bookie, storage, guard, disk, peers);
+      repairer =
+          new LedgerRepairer(
+              name,
+              ledgers,
+              table,
+              bookie,
+              storage,
+              guard,
+              disk,
+              peers,
+              FullLinkPoller.createPacer(cluster, ThreadEventLoop::readMonotonicMs));
       server =
           new BookieServer(
               configuration, bookie, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT, bookie);

@@ -10,6 +10,7 @@ import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.metadata.LedgerTable;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.common.Futures;
+import dev.baton.common.TransferPacer;
 import dev.baton.metadata.TableCache;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ final class LedgerRepairer {
   private final LedgerGuard guard;
   private final DiskIntegrity disk;
   private final BookieConnections peers;
+  private final TransferPacer pacer;
   private final RateLimiter bandwidth = RateLimiter.create(MAX_BYTES_PER_SECOND);
 
   /** By ledger: below this offset, every entry that any bookie has is stored here. */
@@ -70,7 +72,8 @@ final class LedgerRepairer {
       EntryStore storage,
       LedgerGuard guard,
       DiskIntegrity disk,
-      BookieConnections peers) {
+      BookieConnections peers,
+      TransferPacer pacer) {
     this.self = self;
     this.ledgers = ledgers;
     this.table = table;
@@ -79,6 +82,7 @@ final class LedgerRepairer {
     this.guard = guard;
     this.disk = disk;
     this.peers = peers;
+    this.pacer = pacer;
   }
 
   /** Makes one pass over the ledgers that name this bookie. Blocks. */
@@ -227,7 +231,8 @@ final class LedgerRepairer {
             missingOffset,
             Math.min(targetEnd, missingOffset + MAX_BATCH_ENTRY_COUNT),
             false);
-    List<StoredEntry> entries = source.readBatch(ledger, missingOffset, gapEnd);
+    List<StoredEntry> entries =
+        pacer.runTransfer(() -> source.readBatch(ledger, missingOffset, gapEnd));
     if (!entries.isEmpty()) {
       entries.forEach(entry -> lastCopy = bookie.restoreEntry(entry));
       int byteCount =

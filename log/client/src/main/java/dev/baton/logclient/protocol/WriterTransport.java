@@ -37,6 +37,7 @@ public final class WriterTransport {
   private static final long WIDE_SEARCH_DELAY_MS = 1_200;
 
   private static final int STANDBYS_PER_SEARCH_ROUND = 3;
+  private static final long QUEUE_PING_TIMEOUT_MS = 4_000;
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -87,6 +88,27 @@ public final class WriterTransport {
         (target, link) -> link.findRelay().ifPresent(relay -> relaysInUse.put(target, relay)));
     caller.setRelays(relaysInUse);
     return roundTripMs;
+  }
+
+  /** Returns a probe of the paths to {@code writer}, and to the fastest other zone. */
+  public LinkQueueProbe createQueueProbe(String writer) {
+    return new LinkQueueProbe(
+        loop,
+        () ->
+            CompletableFuture.allOf(
+                callNode(writer, WriterMethods.LOOKUP, List.of(), QUEUE_PING_TIMEOUT_MS),
+                relays.pingFastestZone()),
+        () ->
+            localNode == null
+                ? CompletableFuture.allOf()
+                : caller.callDirectly(
+                    localNode, WriterMethods.LOOKUP, List.of(), QUEUE_PING_TIMEOUT_MS),
+        relays::getIdleRoundTripMs);
+  }
+
+  /** Returns whether {@code target} or this node lacks CPU. */
+  public boolean isEitherSaturated(String target) {
+    return isSaturated.test(target) || (localNode != null && isSaturated.test(localNode));
   }
 
   /** Returns the number of other zones that {@link #pingZones} covers. */
@@ -152,8 +174,7 @@ public final class WriterTransport {
   /** A relay spends its own CPU, and the change of path that of both ends, so load defers it. */
   private List<String> listRelays(String target, long searchMs) {
     boolean isUrgent = searchMs >= WIDE_SEARCH_DELAY_MS;
-    if (!isUrgent
-        && (isSaturated.test(target) || (localNode != null && isSaturated.test(localNode)))) {
+    if (!isUrgent && isEitherSaturated(target)) {
       return List.of();
     }
     List<String> standbys = new ArrayList<>(isUrgent ? standbysByWriter.apply(target) : List.of());

@@ -1,6 +1,7 @@
 package dev.baton.log.read;
 
 import dev.baton.common.EventLoop;
+import dev.baton.common.TransferPacer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,27 +23,52 @@ public final class ReadScheduler {
   static final int RESERVED_CATCH_UP_READ_COUNT = 8;
 
   private final EventLoop loop;
+  private final TransferPacer pacer;
   private final Map<String, SourceQueues> queuesBySource = new HashMap<>();
 
+  /** Creates a scheduler that learns of no full link. */
   public ReadScheduler(EventLoop loop) {
-    this.loop = loop;
+    this(loop, new TransferPacer(loop::monotonicMs, _ -> {}));
   }
 
-  <T> CompletableFuture<T> scheduleRead(
+  /** Reads that catch up yield to appends as {@code pacer} says. */
+  public ReadScheduler(EventLoop loop, TransferPacer pacer) {
+    this.loop = loop;
+    this.pacer = pacer;
+  }
+
+  /** Returns whether reads that catch up are slow on purpose. */
+  boolean isYielding() {
+    return pacer.isYielding();
+  }
+
+  public <T> CompletableFuture<T> scheduleRead(
       String sourceName, boolean isCatchingUp, Supplier<CompletableFuture<T>> read) {
     SourceQueues queues =
         queuesBySource.computeIfAbsent(
-            sourceName, _ -> new SourceQueues(new ReadQueue(), new ReadQueue()));
+            sourceName, _ -> new SourceQueues(new ReadQueue(), new ReadQueue(), pacer));
     ReadQueue queue = isCatchingUp ? queues.catchUp() : queues.tail();
     CompletableFuture<Void> permit = new CompletableFuture<>();
-    CompletableFuture<T> result = permit.thenCompose(_ -> read.get());
-    loop.onCompletion(result, _ -> queues.finishRead(queue), _ -> queues.finishRead(queue));
+    CompletableFuture<Long> startMs = permit.thenApply(_ -> loop.monotonicMs());
+    CompletableFuture<T> result = startMs.thenCompose(_ -> read.get());
+    loop.onCompletion(
+        result,
+        _ -> {
+          long pauseMs =
+              isCatchingUp ? pacer.computePauseMs(loop.monotonicMs() - startMs.resultNow()) : 0;
+          if (pauseMs == 0) {
+            queues.finishRead(queue);
+          } else {
+            loop.schedule(pauseMs, () -> queues.finishRead(queue));
+          }
+        },
+        _ -> queues.finishRead(queue));
     queue.waiters.add(permit);
     queues.startReads();
     return result;
   }
 
-  private record SourceQueues(ReadQueue tail, ReadQueue catchUp) {
+  private record SourceQueues(ReadQueue tail, ReadQueue catchUp, TransferPacer pacer) {
     void finishRead(ReadQueue queue) {
       queue.inFlightCount--;
       startReads();
@@ -50,8 +76,11 @@ public final class ReadScheduler {
 
     void startReads() {
       tail.startReadsUpTo(MAX_READ_COUNT);
-      catchUp.startReadsUpTo(
-          Math.max(RESERVED_CATCH_UP_READ_COUNT, MAX_READ_COUNT - tail.inFlightCount));
+      if (!catchUp.waiters.isEmpty()) {
+        catchUp.startReadsUpTo(
+            pacer.limitConcurrency(
+                Math.max(RESERVED_CATCH_UP_READ_COUNT, MAX_READ_COUNT - tail.inFlightCount)));
+      }
     }
   }
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordFetcher {
   private static final long HEDGE_DELAY_MS = 1_000;
+  private static final long YIELDING_HEDGE_DELAY_MS = 30_000;
 
   /** Above a log cluster's own failover time, because the writer's CPU is needed for appends. */
   private static final long OPEN_SEGMENT_HEDGE_DELAY_MS = 2_500;
@@ -79,7 +80,14 @@ final class RecordFetcher {
 
   /** Also asks the next source if the fetch in progress is slow. */
   void hedgeIfSlow() {
-    if (latest != null && context.loop().monotonicMs() - latest.lastStartMs >= HEDGE_DELAY_MS) {
+    if (latest == null) {
+      return;
+    }
+    long delayMs =
+        latest.isCatchingUp && context.scheduler().isYielding()
+            ? YIELDING_HEDGE_DELAY_MS
+            : HEDGE_DELAY_MS;
+    if (context.loop().monotonicMs() - latest.lastStartMs >= delayMs) {
       latest.tryNextSource();
     }
   }

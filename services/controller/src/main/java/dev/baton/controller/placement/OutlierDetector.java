@@ -160,7 +160,9 @@ final class OutlierDetector {
       record.reportCount = node.reportCount();
       record.headroom.recordSample(node.getHeadroom(), nowMs);
       long minLatencyMs =
-          record.headroom.isSaturated(nowMs) ? MIN_SATURATED_LATENCY_MS : MIN_LATENCY_MS;
+          record.headroom.isSaturated(nowMs) || isLinkFull(node)
+              ? MIN_SATURATED_LATENCY_MS
+              : MIN_LATENCY_MS;
       boolean isSlow =
           nowMs >= record.warmUpEndMs
               && getLatencyMs(node) >= minLatencyMs
@@ -195,6 +197,10 @@ final class OutlierDetector {
 
   private long getLatencyMs(NodeObservation node) {
     return Math.max(getReportedLatencyMs(node), getRecord(node).readerLagMs);
+  }
+
+  static boolean isLinkFull(NodeObservation node) {
+    return node.findLoad().filter(NodeLoad::isLinkFull).isPresent();
   }
 
   static long getReportedLatencyMs(NodeObservation node) {

@@ -71,6 +71,7 @@ final class WriterShares {
       Headroom mean = getShare(node).history.computeMean();
       int weight =
           OutlierDetector.isMuchSlower(OutlierDetector.getReportedLatencyMs(node), medianLatencyMs)
+                  && !OutlierDetector.isLinkFull(node)
               ? SLOWNESS_WEIGHT
               : mean.isAboveShare(means) ? 1 : 0;
       List<Headroom> receivers = new ArrayList<>(means);

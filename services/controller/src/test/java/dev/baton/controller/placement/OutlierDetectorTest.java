@@ -26,6 +26,7 @@ class OutlierDetectorTest {
   private Set<String> demotedNames = Set.of();
   private long nowMs;
   private long downReplyDelayMs = 10_000;
+  private boolean areLinksFull;
   private long firstNodeStalenessMs;
   private Headroom firstNodeHeadroom = Headroom.UNMEASURED;
   private Headroom peerHeadroom = Headroom.UNMEASURED;
@@ -85,6 +86,14 @@ class OutlierDetectorTest {
     assertThat(reportFor(5_000, 700, 800, 900, 10, 10, 10)).containsOnly("node-1", "node-2");
     assertThat(reportFor(500, 10, 800, 900, 10, 10, DOWN)).containsOnly("node-2");
     assertThat(reportFor(500, 10, 800, 900, 10, DOWN, DOWN)).isEmpty();
+  }
+
+  @Test
+  void fullLinkExplainsALatencyBelowThreeSeconds() {
+    areLinksFull = true;
+
+    assertThat(reportFor(10_000, 2_500, 10, 10)).isEmpty();
+    assertThat(reportFor(2_000, 3_000, 10, 10)).containsExactly("node-0");
   }
 
   @Test
@@ -157,7 +166,7 @@ class OutlierDetectorTest {
                 new PartitionStatus.Reading(
                     0, "replica", Checkpoint.START, index == 0 ? firstNodeStalenessMs : 0)),
             List.of(),
-            new NodeLoad(4, latencyMs),
+            new NodeLoad(4, latencyMs, areLinksFull),
             index == 0 ? firstNodeHeadroom : peerHeadroom),
         latencyMs == DOWN ? downReplyDelayMs : 0,
         nowMs,

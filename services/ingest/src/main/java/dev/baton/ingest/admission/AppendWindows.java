@@ -10,6 +10,7 @@ import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
+import dev.baton.log.FullLinkException;
 import dev.baton.log.Position;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.map.StaleMapException;
@@ -125,6 +126,9 @@ public final class AppendWindows implements FencedLog {
     return appended.handle((position, failure) -> {
       releaseBytes(key, batch.payload().length);
       if (failure != null) {
+        if (Futures.unwrapCause(failure) instanceof FullLinkException unsent) {
+          throw new BatonException(ErrorCode.THROTTLED, String.valueOf(unsent.getMessage()));
+        }
         throw Futures.unwrapCause(failure) instanceof BatonException refusal
                 && (refusal instanceof StaleMapException || refusal.code() == ErrorCode.THROTTLED)
             ? refusal

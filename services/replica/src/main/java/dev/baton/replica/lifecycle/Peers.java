@@ -1,6 +1,8 @@
 package dev.baton.replica.lifecycle;
 
 import dev.baton.common.Futures;
+import dev.baton.common.ThreadEventLoop;
+import dev.baton.common.TransferPacer;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.NodeInfo;
@@ -9,6 +11,7 @@ import dev.baton.metadata.registry.ReplicaAssignment;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeCalls;
 import dev.baton.node.StorageMethods;
 import dev.baton.replica.file.FileInfo;
@@ -59,12 +62,13 @@ public final class Peers {
 
     @Override
     public byte[] readRange(FileInfo file, long offset, int length) {
-      return Futures.awaitResult(
-          calls.callNode(
-              nodeName,
-              READ_RANGE,
-              new RangeRequest(manifest.partition(), file, offset, length),
-              RANGE_TIMEOUT_MS));
+      return pacer.runTransfer(() ->
+          Futures.awaitResult(
+              calls.callNode(
+                  nodeName,
+                  READ_RANGE,
+                  new RangeRequest(manifest.partition(), file, offset, length),
+                  RANGE_TIMEOUT_MS)));
     }
 
     @Override
@@ -90,6 +94,7 @@ public final class Peers {
 
   private final String selfName;
   private final NodeCalls calls;
+  private final TransferPacer pacer;
   private final TableCache<NodeInfo> nodes;
   private final TableCache<Placement> placements;
 
@@ -101,6 +106,7 @@ public final class Peers {
     this.selfName = selfName;
     nodes = cluster.awaitTable(Tables.NODES);
     calls = new NodeCalls(cluster.rpc(), nodes);
+    pacer = FullLinkPoller.createPacer(cluster, ThreadEventLoop::readMonotonicMs);
     placements = cluster.awaitTable(Tables.PLACEMENTS);
   }
 

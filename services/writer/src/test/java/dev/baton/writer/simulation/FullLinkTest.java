@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ExpectedFailure;
 import dev.baton.log.PartitionedLog;
+import dev.baton.log.route.Segment;
 import dev.baton.log.simulation.Impairment;
 import dev.baton.log.simulation.SimulatedLogCluster.Fault;
 import dev.baton.log.simulation.SimulatedProcess;
@@ -14,7 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A queue on a full link is load, and no fault of a writer or a log cluster. */
 class FullLinkTest {
@@ -33,7 +37,6 @@ class FullLinkTest {
   private final Workload workload = new Workload(cluster);
 
   @Test
-  @ExpectedFailure(bug = "history-2", message = "remedies after the surge")
   void surgeCausesNoRemedy() {
     startSteadyLoad(1.5);
     sendBatches(STEADY_INTERVAL_MS / 2, 20_000);
@@ -59,7 +62,6 @@ class FullLinkTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "history-4", message = "takeovers among healthy nodes")
   void backlogOfAnEvacuationCausesNoTakeover() {
     simulation.advanceTime(2_000);
     for (int partition = 0; partition < 0.7 * PARTITION_COUNT; partition++) {
@@ -83,6 +85,33 @@ class FullLinkTest {
     assertThat(cluster.countAcquisitions("evacuate"))
         .as("evacuations between slow clusters")
         .isLessThanOrEqualTo(PARTITION_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN"})
+  void failedLogClusterIsLeftWithinTheBoundDuringASurge(Fault fault) {
+    startSteadyLoad(1.5);
+    sendBatches(STEADY_INTERVAL_MS / 2, 15_000);
+
+    cluster.getLogCluster("blue").setFault(fault);
+    sendBatches(STEADY_INTERVAL_MS / 2, 4_500);
+
+    assertThat(listCurrentSegments()).map(Segment::logCluster).containsOnly("green");
+  }
+
+  @Test
+  void frozenNodeIsReplacedWithinTheBoundDuringASurge() {
+    startSteadyLoad(1.5);
+    sendBatches(STEADY_INTERVAL_MS / 2, 15_000);
+
+    cluster.getNode("ingest-1").process().pause(60_000);
+    sendBatches(STEADY_INTERVAL_MS / 2, 4_500);
+
+    assertThat(listCurrentSegments()).map(Segment::writer).doesNotContain("ingest-1");
+  }
+
+  private List<Segment> listCurrentSegments() {
+    return IntStream.range(0, PARTITION_COUNT).mapToObj(cluster::getCurrentSegment).toList();
   }
 
   /** Limits each ingest node to a multiple of what the steady load makes it send. */

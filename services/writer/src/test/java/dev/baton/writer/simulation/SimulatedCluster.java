@@ -3,6 +3,7 @@ package dev.baton.writer.simulation;
 import dev.baton.common.ClusterCredentials;
 import dev.baton.common.Endpoint;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.TransferPacer;
 import dev.baton.log.Position;
 import dev.baton.log.route.Guard;
 import dev.baton.log.route.Route;
@@ -27,6 +28,7 @@ import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
+import dev.baton.node.FullLinkPoller;
 import dev.baton.node.NodeContext;
 import dev.baton.node.NodeHealth;
 import dev.baton.node.NodeStatus;
@@ -258,13 +260,7 @@ public final class SimulatedCluster {
   public Node startNode(String name) {
     Optional.ofNullable(nodes.get(name)).ifPresent(earlier -> earlier.process().crash());
     SimulatedProcess process = new SimulatedProcess(simulation, name);
-    ClusterAccess access =
-        new ClusterAccess(
-            zones.apply(name),
-            new ClusterCredentials("", null),
-            metadata.connect(process),
-            rpc.createClient(process),
-            meters);
+    ClusterAccess access = createAccess(process);
     SegmentStores stores =
         logCluster ->
             CompletableFuture.completedFuture(logClusters.get(logCluster).connect(process));
@@ -293,6 +289,19 @@ public final class SimulatedCluster {
     }
     nodes.put(name, new Node(process, log, writers, health));
     return nodes.get(name);
+  }
+
+  public TransferPacer createPacer(SimulatedProcess process) {
+    return FullLinkPoller.createPacer(createAccess(process), process::monotonicMs);
+  }
+
+  private ClusterAccess createAccess(SimulatedProcess process) {
+    return new ClusterAccess(
+        zones.apply(process.name()),
+        new ClusterCredentials("", null),
+        metadata.connect(process),
+        rpc.createClient(process),
+        meters);
   }
 
   /** Starts a registered query node that serves the batch IDs which its replica view reads. */

@@ -1,0 +1,173 @@
+package dev.baton.writer;
+
+import dev.baton.common.EventLoop;
+import dev.baton.common.ThroughputMeter;
+import dev.baton.log.write.PartitionWriter;
+import dev.baton.logclient.protocol.LinkQueueProbe;
+import dev.baton.node.FullLinkPoller;
+import dev.baton.node.NodeContext;
+import dev.baton.node.NodeHealth;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node's appends are late because its network is full: pings find a queue, the
+ * node carries about as much as its peers, and the log cluster keeps confirming at least a third of
+ * its recent peak rate. That is load, which a takeover or an evacuation would send over the same
+ * link again. Confined to the loop.
+ */
+final class FullLinkDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FullLinkDetector.class);
+
+  /** A link that carries less is faulty, whatever it carried before. */
+  private static final long MIN_BYTES_PER_SECOND = 48 << 10;
+
+  private static final long MAX_CONFIRMATION_GAP_MS = 500;
+
+  /** Bridges single prompt pings, and the bursts in which a full link confirms. */
+  private static final long HOLD_MS = 500;
+
+  /**
+   * A link that carries less than this share of the other zones' rate is weak, which is a fault.
+   */
+  private static final double MIN_RATE_RATIO = 0.75;
+
+  /** The same if a remedy would move the load to another full link. */
+  private static final double MIN_RATE_RATIO_AMONG_FULL_LINKS = 0.3;
+
+  private static final long DEMOTION_HOLD_MS = 2_000;
+  private static final long POLL_INTERVAL_MS = 500;
+  private static final long LOG_INTERVAL_MS = 10_000;
+
+  private static final class ClusterLoad {
+    final ThroughputMeter confirmedBytes = new ThroughputMeter();
+    long lastConfirmationMs = Long.MIN_VALUE / 2;
+    long lastLateAppendMs = Long.MIN_VALUE;
+    long fullUntilMs = Long.MIN_VALUE;
+
+    boolean isAdvancing(long nowMs) {
+      return nowMs - lastConfirmationMs <= MAX_CONFIRMATION_GAP_MS
+          && confirmedBytes.measureBytesPerSecond(nowMs)
+              >= Math.max(
+                  MIN_BYTES_PER_SECOND, confirmedBytes.measurePeakBytesPerSecond(nowMs) / 3);
+    }
+  }
+
+  private final EventLoop loop;
+  private final LinkQueueProbe probe;
+  private final NodeHealth health;
+  private final String ownZone;
+  private final FullLinkPoller poller;
+  private final Map<String, FullLinkPoller.Report> reportsByZone = new ConcurrentHashMap<>();
+  private final ThroughputMeter allConfirmedBytes = new ThroughputMeter();
+  private final Map<String, ClusterLoad> loadsByCluster = new HashMap<>();
+  private Map<PartitionWriter, Long> previousBytesByWriter = Map.of();
+  private long nextLogMs = Long.MIN_VALUE;
+  private long nextPollMs = Long.MIN_VALUE;
+  private long demotionDeferredUntilMs = Long.MIN_VALUE;
+  private volatile long peakBytesPerSecond;
+  private long fullUntilMs = Long.MIN_VALUE;
+  private volatile long queuedUntilMs = Long.MIN_VALUE;
+
+  FullLinkDetector(SupervisorContext host, NodeContext node) {
+    this.loop = host.loop();
+    this.probe = host.transport().createQueueProbe(host.nodeName());
+    this.health = node.health();
+    this.ownZone = node.cluster().zone();
+    this.poller = new FullLinkPoller(node.cluster());
+  }
+
+  /** Reports any appends that queue on a link, also if they hardly advance. Thread-safe. */
+  FullLinkPoller.Report createReport() {
+    return new FullLinkPoller.Report(loop.monotonicMs() < queuedUntilMs, peakBytesPerSecond);
+  }
+
+  /** Returns whether a link was full at any time since a present stall can have begun. */
+  boolean wasAnyLinkFull() {
+    return loop.monotonicMs() - FailoverTimeouts.STALL_BOUND_MS < fullUntilMs;
+  }
+
+  boolean isLinkFull(String logCluster) {
+    ClusterLoad load = loadsByCluster.get(logCluster);
+    return load != null && loop.monotonicMs() < load.fullUntilMs;
+  }
+
+  /** Returns the age of the oldest append of {@code writer}, or 0 while load explains it. */
+  long measureUnexplainedAgeMs(PartitionWriter writer) {
+    long ageMs = writer.measureAppendAgeMs();
+    return ageMs < FailoverTimeouts.DEFAULT.maxStallMs()
+            && isLinkFull(writer.segment().logCluster())
+        ? 0
+        : ageMs;
+  }
+
+  /** Samples all {@code writers} of this node. */
+  void recordTick(List<PartitionWriter> writers) {
+    long nowMs = loop.monotonicMs();
+    Map<PartitionWriter, Long> bytesByWriter = HashMap.newHashMap(writers.size());
+    for (PartitionWriter writer : writers) {
+      ClusterLoad load =
+          loadsByCluster.computeIfAbsent(writer.segment().logCluster(), _ -> new ClusterLoad());
+      bytesByWriter.put(writer, writer.getConfirmedBytes());
+      long byteCount = writer.getConfirmedBytes() - previousBytesByWriter.getOrDefault(writer, 0L);
+      if (byteCount > 0) {
+        load.confirmedBytes.recordBytes(byteCount, nowMs);
+        allConfirmedBytes.recordBytes(byteCount, nowMs);
+        load.lastConfirmationMs = nowMs;
+      }
+      if (writer.measureAppendAgeMs() >= LinkQueueProbe.LATE_APPEND_MS) {
+        load.lastLateAppendMs = nowMs;
+      }
+    }
+    previousBytesByWriter = bytesByWriter;
+    peakBytesPerSecond = allConfirmedBytes.measurePeakBytesPerSecond(nowMs);
+    if (peakBytesPerSecond >= MIN_BYTES_PER_SECOND
+        && loadsByCluster.values().stream().anyMatch(load -> load.lastLateAppendMs == nowMs)
+        && probe.checkQueue()) {
+      classifyQueue(nowMs);
+    }
+    health.setLinkFull(nowMs < demotionDeferredUntilMs);
+  }
+
+  private void classifyQueue(long nowMs) {
+    queuedUntilMs = nowMs + HOLD_MS;
+    if (nowMs >= nextPollMs) {
+      if (nowMs >= nextPollMs + FailoverTimeouts.STALL_BOUND_MS) {
+        reportsByZone.clear();
+      }
+      nextPollMs = nowMs + POLL_INTERVAL_MS;
+      poller.pollZones(reportsByZone::put);
+    }
+    if (nowMs >= nextLogMs) {
+      nextLogMs = nowMs + LOG_INTERVAL_MS;
+      LOG.info(
+          "The network is full: appends queue, and reach {} bytes/s at most", peakBytesPerSecond);
+    }
+    List<FullLinkPoller.Report> others =
+        reportsByZone.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(ownZone))
+            .map(Map.Entry::getValue)
+            .toList();
+    double usualBytesPerSecond =
+        others.stream().mapToLong(FullLinkPoller.Report::peakBytesPerSecond).average().orElse(0);
+    boolean isAnotherLinkFull = others.stream().anyMatch(FullLinkPoller.Report::isFull);
+    if (peakBytesPerSecond
+        < usualBytesPerSecond
+            * (isAnotherLinkFull ? MIN_RATE_RATIO_AMONG_FULL_LINKS : MIN_RATE_RATIO)) {
+      return;
+    }
+    for (ClusterLoad load : loadsByCluster.values()) {
+      if (load.isAdvancing(nowMs)) {
+        load.fullUntilMs = nowMs + HOLD_MS;
+        fullUntilMs = load.fullUntilMs;
+        if (!others.isEmpty()) {
+          demotionDeferredUntilMs = nowMs + DEMOTION_HOLD_MS;
+        }
+      }
+    }
+  }
+}
