@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ExpectedFailure;
 import dev.baton.log.PartitionedLog;
+import dev.baton.log.read.ReadScheduler;
 import dev.baton.log.route.Segment;
 import dev.baton.log.simulation.Impairment;
 import dev.baton.log.simulation.SimulatedLogCluster.Fault;
 import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.log.write.WriterLimits;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,19 +50,29 @@ class FullLinkTest {
 
   /** The transfers stand for a returning zone's repair, which reads from the two other zones. */
   @Test
-  @ExpectedFailure(bug = "history-3", message = "remedies during the catch-up")
   void catchUpOfAZoneCausesNoRemedy() {
     startSteadyLoad(1.5);
     SimulatedProcess reader = cluster.getNode("reader-0").process();
+    ReadScheduler scheduler = new ReadScheduler(reader, cluster.createPacer(reader));
+    List<CompletableFuture<byte[]>> transfers = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
       for (String source : List.of("ingest-0", "ingest-2")) {
-        var _ =
-            cluster.network().call(reader, source, 60_000, () -> completedFuture(new byte[60_000]));
+        transfers.add(
+            scheduler.scheduleRead(
+                source,
+                true,
+                () ->
+                    cluster
+                        .network()
+                        .call(reader, source, 60_000, () -> completedFuture(new byte[60_000]))));
       }
       sendBatches(STEADY_INTERVAL_MS, 100);
     }
 
     assertThat(countRemedies()).as("remedies during the catch-up").isZero();
+    sendBatches(STEADY_INTERVAL_MS, 100_000);
+    assertThat(transfers).allMatch(transfer -> transfer.state() == Future.State.SUCCESS);
+    assertThat(countRemedies()).as("remedies until the end of the catch-up").isZero();
   }
 
   @Test
