@@ -114,6 +114,10 @@ public final class LocalOptions {
   }
 
   Topology buildTopology(Optional<Topology> existing) {
+    if (existing.filter(topology -> topology.tls() || topology.clientTls()).isPresent()) {
+      throw new InvalidInputException(
+          "topology.yaml in --dir has tls or client_tls enabled, which is their default, but a local cluster has no certificates; start those nodes with \"baton server\", or set both to false");
+    }
     Map<String, String> logClusters =
         mergeLogClusters(existing.map(Topology::logClusters).orElse(Map.of()));
     List<NodeSpecification> nodes =
