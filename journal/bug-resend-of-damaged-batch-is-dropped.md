@@ -1,7 +1,34 @@
-# datafix-1: After a restore, the resend of a damaged batch is acked and not stored
+# datafix-1: the resend of a batch in a gap was acked and not stored
 
-A model testing the fixes of restores saw this once, without a control. It damaged one byte of a data file in both replicas and the backup, ran
-`restore --discard-log`, and resent the batches with the same keys. The resends of the 10 lost batches got 200, and COUNT stayed at 0 of 30.
+A model testing the fixes of restores damaged one byte of a data file in both replicas and the backup, ran `restore --discard-log`, and resent the batches with the same keys.
+The resends of the 10 lost batches got 200, and `COUNT` stayed at 0 of 30.
 
-The likely cause, from the code: `BatchIdFiles.selectStoredIds` trusts the manifest, which still lists the damaged file. `abandon` uses the same filter.
-It should offer only the IDs of verified files and intact blocks. That is untried, and no test shows the bug yet.
+## Cause
+
+A writer took each ID in its window for a stored batch, and nothing told it that the replicas had lost one. That has three forms:
+
+- A restore offered the IDs of all files in the stored manifest, damaged or not. If the node's disk was empty and the backup damaged, no manifest was stored, and it offered none: intact batches were then stored twice.
+- `abandon` keeps the IDs of what a replica has read, although that replica may then lose it.
+- `accept-data-loss` makes a gap while the writer runs.
+
+## Fix
+
+A restore verifies the files whose IDs it offers, listed or not, and counts the intact blocks of damaged ones. It also installs a backup's damaged file, whose intact blocks used to be lost.
+
+For every other gap, replicas ask all query nodes what they have or may yet get, and record the result in `replica-gaps`. A writer stores the resend of a lost batch as a replacement.
+It refuses the resend while a silent node may have the batch, because an ack could lose it, and storing it could count it twice.
+
+Removing the IDs as `abandon` does was rejected. After damage, consumers and rules have read the first copy, and would process the resend too. A replacement has a bit that makes them skip it.
+Recording a gap as soon as one replica has it was rejected too: after a restore, an empty replica often has one for seconds, until its peer has started.
+
+The window also kept no sequence for up to 255 IDs after a restore, whose jump exceeds an offset of 32 bits. It now does.
+
+## Cost and limits
+
+A restore reads the last 15 minutes of each replica once more. The table and the bit need feature level 4.
+A resend that arrives before the damage is found and its loss accepted is a duplicate of an acked batch, and shares its fate. If the environment's partitions changed, or the batch's dataset was
+deleted, since the first copy, the resend may be stored as a new batch, which consumers process again.
+
+## Tests
+
+`BatchIdFilesTest`, `GapPublisherTest`, `ReplacementTest` and `PartitionStateTest.idKeepsItsSequenceAfterTheJumpOfARestore`.

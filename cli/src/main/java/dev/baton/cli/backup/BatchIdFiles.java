@@ -9,6 +9,7 @@ import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.node.NodeContext;
 import dev.baton.replica.ReplicaBackup;
+import dev.baton.replica.file.SequenceSet;
 import dev.baton.transport.rpc.Codec;
 import dev.baton.transport.rpc.RpcClient;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,12 +66,31 @@ public record BatchIdFiles(Path directory) {
                       ids.addRuns(ofRestore(dataDirectory).readRuns(request.partition()));
                       ids.addRuns(ofLastStop(dataDirectory).readRuns(request.partition()));
                       new FlushedBatchIds(dataDirectory).streamFiles(request).forEach(ids::addRuns);
-                      return selectStoredIds(dataDirectory, ids, request);
+                      return ids.streamRuns(request.fromSequence())
+                          .flatMap(run -> selectReadableIds(node, request.partition(), run))
+                          .limit(1)
+                          .toList();
                     },
                     Thread::startVirtualThread));
   }
 
-  /** Returns the first of {@code ids} for {@code request} whose events the replica's files hold. */
+  /** The stored manifest may list damaged files, and lack those that a restore has added. */
+  private static Stream<IdRun> selectReadableIds(NodeContext node, int partition, IdRun run) {
+    RecentBatchIds ids = new RecentBatchIds();
+    ids.addRuns(List.of(run));
+    ids.retainRanges(
+        ReplicaBackup.selectReadable(
+                node.dataDirectory(),
+                node.cluster().awaitSettings().clusterId(),
+                partition,
+                SequenceSet.of(run.getEndSequence(0) - 1, run.getEndSequence(run.idCount() - 1)))
+            .ranges());
+    return ids.streamRuns(0);
+  }
+
+  /**
+   * Returns the first of {@code ids} for {@code request} whose events the stored manifest lists.
+   */
   static List<IdRun> selectStoredIds(
       Path dataDirectory, RecentBatchIds ids, AbandonMethods.IdRequest request) {
     ids.retainRanges(

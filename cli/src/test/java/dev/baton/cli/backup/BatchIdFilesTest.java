@@ -1,29 +1,38 @@
 package dev.baton.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.common.Json;
-import dev.baton.common.StoredFormat;
+import dev.baton.block.BlockBuilder;
+import dev.baton.common.FeatureGate;
 import dev.baton.controller.restore.RecentBatchIds;
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.LoggedBatch;
 import dev.baton.log.Position;
 import dev.baton.log.format.IdRun;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
-import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Role;
+import dev.baton.metadata.registry.Tables;
 import dev.baton.node.NodeContext;
 import dev.baton.node.TestNodes;
-import dev.baton.replica.file.FileInfo;
-import dev.baton.replica.file.Manifest;
+import dev.baton.replica.ReplicaBackup;
+import dev.baton.replica.file.LocalDisk;
+import dev.baton.replica.file.LogBlock;
+import dev.baton.replica.file.ShardFiles;
+import dev.baton.replica.file.ShardRepair;
+import dev.baton.replica.file.ShardStorage;
+import dev.baton.replica.file.ShardWriter;
+import dev.baton.replica.file.UnsyncedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -31,20 +40,51 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BatchIdFilesTest {
+  private interface ReplicaWriter {
+    void writeTo(Path dataDirectory) throws IOException;
+  }
+
+  private static final ClusterSettings SETTINGS = new ClusterSettings("test", 1, 1, "blue");
+
   /** More than one reply holds. */
   private static final int BATCH_COUNT = 50_000;
 
   @Test
   void servesOnlyTheSavedIdsWhoseEventsTheReplicaHas(@TempDir Path directory) throws IOException {
-    assertThat(fetchEndSequences(directory, true))
+    assertThat(fetchEndSequences(directory, true, BatchIdFilesTest::writeReplica))
         .isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
   }
 
   @Test
   void killedNodeServesTheIdsOfItsFlushedBatches(@TempDir Path directory) throws IOException {
-    assertThat(fetchEndSequences(directory, false))
+    assertThat(fetchEndSequences(directory, false, BatchIdFilesTest::writeReplica))
         .as("the IDs of the flushed batches")
         .isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
+  }
+
+  @Test
+  void servesOnlyTheIdsOfTheIntactBlocksOfADamagedFile(@TempDir Path directory) throws IOException {
+    assertThat(fetchEndSequences(directory, true, BatchIdFilesTest::writeDamagedReplica))
+        .isEqualTo(LongStream.rangeClosed(21, 40_000).toArray());
+  }
+
+  @Test
+  void emptyNodeServesTheIdsOfTheIntactBlocksOfADamagedBackup(@TempDir Path directory)
+      throws IOException {
+    Path backup = directory.resolve("backup");
+    writeDamagedReplica(backup);
+
+    long[] served =
+        fetchEndSequences(
+            directory,
+            true,
+            dataDirectory ->
+                assertThatThrownBy(() ->
+                        ReplicaBackup.restorePartition(
+                            backup.resolve("replicas"), SETTINGS, 0, dataDirectory))
+                    .hasMessageContaining("lacks sequences 10 to 39999"));
+
+    assertThat(served).isEqualTo(LongStream.rangeClosed(21, 40_000).toArray());
   }
 
   @Test
@@ -59,12 +99,12 @@ class BatchIdFilesTest {
         .containsExactly(2L, 3L, 4L);
   }
 
-  /**
-   * Returns what a node serves whose files hold sequences 10 to 39,999, with one event per batch.
-   */
-  private static long[] fetchEndSequences(Path directory, boolean stopsGracefully)
-      throws IOException {
-    try (TestNodes nodes = new TestNodes(new InMemoryMetadataStore(), directory)) {
+  /** Returns what a node serves that has saved an ID for each sequence. */
+  private static long[] fetchEndSequences(
+      Path directory, boolean stopsGracefully, ReplicaWriter replicaWriter) throws IOException {
+    InMemoryMetadataStore metadata = new InMemoryMetadataStore();
+    metadata.updateEntry(Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> SETTINGS).join();
+    try (TestNodes nodes = new TestNodes(metadata, directory)) {
       NodeContext node = nodes.startNode("query-1", Role.QUERY, "a");
       IdRun run =
           new IdRun(
@@ -79,18 +119,11 @@ class BatchIdFilesTest {
                   CompletableFuture.completedFuture(
                       request.fromSequence() == 0 ? List.of(run) : List.of()));
       if (stopsGracefully) {
-        BatchIdFiles.saveOwnIds(node, new ClusterSettings("test", 1, 1, "blue"));
+        BatchIdFiles.saveOwnIds(node, SETTINGS);
       } else {
         new FlushedBatchIds(node.dataDirectory()).saveRuns(0, List.of(run), 0).join();
       }
-      FileInfo file = new FileInfo(1, 100, 0, new FileInfo.Content(10, 40_000, 0, 1));
-      PartitionProgress progress =
-          new PartitionProgress(new Checkpoint(new Position(1, 1), 40_000, 0), List.of());
-      Manifest manifest =
-          new Manifest("test", 0, progress, 1, List.of(file), 0, Map.of(), List.of(), List.of());
-      Files.write(
-          Files.createDirectories(node.dataDirectory().resolve("replicas/0")).resolve("manifest"),
-          new StoredFormat("BMAN", 2).wrapPayload(Json.toBytes(manifest)));
+      replicaWriter.writeTo(node.dataDirectory());
       BatchIdFiles.serveIds(node);
       RecentBatchIds ids = new RecentBatchIds();
 
@@ -101,5 +134,41 @@ class BatchIdFilesTest {
           .flatMapToLong(served -> Arrays.stream(served.endSequences()))
           .toArray();
     }
+  }
+
+  /** Stores sequences 10 to 19 and 20 to 39,999 as two blocks of one file. */
+  private static void writeReplica(Path dataDirectory) throws IOException {
+    ShardFiles shard =
+        new ShardFiles(
+            new ShardStorage(LocalDisk.ofNode(dataDirectory), "test", FeatureGate.ALL_ENABLED), 0);
+    shard.loadFiles();
+    new ShardRepair(shard).skipTo(Checkpoint.START);
+    new ShardWriter(shard)
+        .appendFiles(
+            UnsyncedFiles.writeBlocks(
+                shard, List.of(createBlock(1, 10, 10), createBlock(2, 20, 39_980)), null, 0),
+            new Checkpoint(new Position(1, 1), 40_000, 0),
+            List.of());
+    shard.closeFiles();
+  }
+
+  private static void writeDamagedReplica(Path dataDirectory) throws IOException {
+    writeReplica(dataDirectory);
+    Path file = dataDirectory.resolve("replicas/0/1.data");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[0] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static LogBlock createBlock(int environmentId, long firstSequence, int eventCount) {
+    BlockBuilder builder = new BlockBuilder();
+    builder.setDataset(new byte[] {'d'}, 0, 1);
+    for (int row = 0; row < eventCount; row++) {
+      builder.beginRow();
+      builder.endRow();
+    }
+    Batch batch =
+        new Batch(new BatchId(0, firstSequence), environmentId, eventCount, builder.build());
+    return new LogBlock(new LoggedBatch(new Position(1, 0), firstSequence, 0, batch));
   }
 }

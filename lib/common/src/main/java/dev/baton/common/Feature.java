@@ -111,6 +111,8 @@ public enum Feature {
   LOST_RECORD_REPORTS(4),
   /** Replicas tell writers how far they have flushed, and flush when a writer's memory fills. */
   FLUSH_PROGRESS(4),
+  /** Replicas record their gaps, and writers store a resent batch of one as a replacement. */
+  REPLICA_GAPS(4),
   EVACUATION(2);
 
   private final int level;

@@ -17,6 +17,7 @@ import dev.baton.replica.file.FileSet;
 import dev.baton.replica.file.LocalDisk;
 import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ManifestFile;
+import dev.baton.replica.file.ReadableSequences;
 import dev.baton.replica.file.SequenceSet;
 import dev.baton.replica.file.ShardDirectory;
 import dev.baton.replica.file.ShardFiles;
@@ -156,6 +157,7 @@ public final class ReplicaBackup {
         fillShard(
             replica, files.manifest(), List.of(new BackupSource(backupReplicasDirectory, files)));
       }
+      new ShardRepair(replica).copyDamagedFiles(backup);
       if (isUnfinished) {
         return Optional.of(
             "the backup of partition %d in %s has no manifest, so it may lack events; %d files were usable"
@@ -200,6 +202,21 @@ public final class ReplicaBackup {
       // The replica has never flushed, or reports this fault when it starts.
       return Optional.empty();
     }
+  }
+
+  /** Returns {@link ReadableSequences#selectReadable} for a replica that has not started yet. */
+  public static SequenceSet selectReadable(
+      Path nodeDataDirectory, String clusterId, int partition, SequenceSet candidates) {
+    LocalDisk disk = LocalDisk.ofNode(nodeDataDirectory);
+    try {
+      if (Files.exists(disk.root().resolve(Integer.toString(partition)))) {
+        return ReadableSequences.selectReadable(
+            disk.openDirectory(partition), clusterId, partition, candidates);
+      }
+    } catch (IOException | BatonException _) {
+      // The replica reports this fault when it starts.
+    }
+    return new SequenceSet(List.of());
   }
 
   /** Returns whether {@link #permitGap} still applies. */

@@ -20,6 +20,7 @@ import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
@@ -168,6 +169,14 @@ public final class TestCluster implements RpcClient {
             Tables.CONSUMERS, ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, nodeName))
         .join()
         .map(entry -> entry.value().partitions().get(partition));
+  }
+
+  public ReplicaGaps getReplicaGaps(int partition) {
+    return metadata
+        .readEntry(Tables.REPLICA_GAPS, partition)
+        .join()
+        .map(entry -> entry.value())
+        .orElse(ReplicaGaps.NONE);
   }
 
   public Checkpoint getLogStart(int partition) {

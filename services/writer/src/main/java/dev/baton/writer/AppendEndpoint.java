@@ -7,9 +7,11 @@ import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
 import dev.baton.log.format.BinaryFields;
+import dev.baton.log.state.DeduplicationWindow;
 import dev.baton.log.write.PartitionWriter;
 import dev.baton.logclient.protocol.AppendReply;
 import dev.baton.logclient.protocol.AppendRequest;
+import dev.baton.metadata.registry.ReplicaGaps;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -82,19 +84,32 @@ final class AppendEndpoint {
     if (request.condition().version() < writing.writer().getMapVersion(batch.environmentId())) {
       return declineBatch(writing, AppendReply.Declined.Cause.STALE_MAP, "");
     }
+    ReplicaGaps gaps = getGaps(request);
+    long endSequence = writing.state().window().findEndSequence(batch.id());
+    if (gaps.isBatchUndecided(endSequence)) {
+      return declineBatch(
+          writing,
+          AppendReply.Declined.Cause.THROTTLED,
+          "this is a resend, and the running replicas of partition %d lack the first copy; start the query nodes %s, which may have it, or remove them with baton node remove NAME"
+              .formatted(request.partition(), gaps.awaitedNodes()));
+    }
+    Batch resolved = gaps.isBatchLost(endSequence) ? batch.markReplacement() : batch;
     return writing
         .writer()
-        .findAck(batch.id())
+        .findAck(resolved)
         .map(ack ->
             request.condition().isLookup() && host.features().isEnabled(Feature.BATCH_SEQUENCES)
                 ? toLookupReply(writing, batch.id(), ack)
                 : toReply(writing, ack))
-        .orElseGet(() -> handleUnknownBatch(writing, request));
+        .orElseGet(() -> handleUnknownBatch(writing, request, resolved));
+  }
+
+  private ReplicaGaps getGaps(AppendRequest request) {
+    return host.replicaGaps().getValue(request.partition()).orElse(ReplicaGaps.NONE);
   }
 
   private CompletableFuture<AppendReply> handleUnknownBatch(
-      PartitionAgent.Writing writing, AppendRequest request) {
-    Batch batch = request.batch();
+      PartitionAgent.Writing writing, AppendRequest request, Batch batch) {
     PartitionWriter writer = writing.writer();
     if (request.condition().isLookup()) {
       return writer
@@ -130,7 +145,9 @@ final class AppendEndpoint {
     if (!writing.senders().isInOrder(request.order())) {
       return "the batch before " + request.order() + " was refused";
     }
-    if (writing.state().window().containsId(request.batch().id())) {
+    DeduplicationWindow window = writing.state().window();
+    BatchId id = request.batch().id();
+    if (window.containsId(id) && !getGaps(request).isBatchLost(window.findEndSequence(id))) {
       return null;
     }
     if (request.condition().isLookup()) {

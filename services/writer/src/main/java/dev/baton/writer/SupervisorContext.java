@@ -22,6 +22,7 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.node.ClusterAccess;
 import dev.baton.node.NodeContext;
@@ -39,6 +40,7 @@ public record SupervisorContext(
     TableCache<Demotion> demotions,
     TableCache<LogCluster> logClusters,
     TableCache<Environment> environments,
+    TableCache<ReplicaGaps> replicaGaps,
     MetadataStore metadata,
     FeatureGate features,
     ClusterSettings settings,
@@ -72,6 +74,7 @@ public record SupervisorContext(
         cluster.awaitTable(Tables.DEMOTIONS),
         logClusters,
         cluster.awaitTable(Tables.ENVIRONMENTS),
+        cluster.awaitTable(Tables.REPLICA_GAPS),
         cluster.metadata(),
         cluster.watchFeatures(),
         cluster.awaitSettings(),

@@ -32,6 +32,10 @@ public final class Tables {
   /** By decimal partition; written by the controller leader. */
   public static final Table<Placement> PLACEMENTS = new Table<>("placements", Placement.class, 1);
 
+  /** By decimal partition; written by replicas from feature level 4. */
+  public static final Table<ReplicaGaps> REPLICA_GAPS =
+      new Table<>("replica-gaps", ReplicaGaps.class, 0);
+
   /** By node name. Only the leader writes it. */
   public static final Table<Demotion> DEMOTIONS = new Table<>("demotions", Demotion.class, 0);
 

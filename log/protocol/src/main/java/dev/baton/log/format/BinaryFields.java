@@ -20,6 +20,9 @@ public final class BinaryFields {
   public static final int BATCH_ID_BYTES = 2 * Long.BYTES;
   static final int SEGMENT_ID_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
+  /** In a batch's event count, from feature level 4. */
+  private static final int REPLACEMENT_BIT = 1 << 31;
+
   private BinaryFields() {}
 
   public static void writeBoolean(ByteBuffer buffer, boolean value) {
@@ -60,12 +63,22 @@ public final class BinaryFields {
 
   public static void writeBatch(ByteBuffer buffer, Batch batch) {
     writeBatchId(buffer, batch.id());
-    buffer.putInt(batch.environmentId()).putInt(batch.eventCount());
+    buffer
+        .putInt(batch.environmentId())
+        .putInt(batch.eventCount() | (batch.isReplacement() ? REPLACEMENT_BIT : 0));
     writeBytes(buffer, batch.payload());
   }
 
   public static Batch readBatch(ByteBuffer buffer) {
-    return new Batch(readBatchId(buffer), buffer.getInt(), buffer.getInt(), readBytes(buffer));
+    BatchId id = readBatchId(buffer);
+    int environmentId = buffer.getInt();
+    int flaggedCount = buffer.getInt();
+    return new Batch(
+        id,
+        environmentId,
+        flaggedCount & ~REPLACEMENT_BIT,
+        readBytes(buffer),
+        (flaggedCount & REPLACEMENT_BIT) != 0);
   }
 
   public static int measureRecords(List<SegmentRecord> records) {

@@ -13,7 +13,7 @@
  * segmentId = partition:32 epoch:32 nonce:64
  * stamp     = sequence:64 checksum:64 batchCount:64 logTimeMs:64 wallClockMs:64 recoveryStart
  * recoveryStart = epoch:32 offset:64
- * batch     = id:128 environmentId:32 eventCount:32 length:32 payload
+ * batch     = id:128 environmentId:32 isReplacement:1 eventCount:31 length:32 payload
  * idRun     = firstIndex:64 logTimeMs:64 list(id:128)
  * entry     = environmentId:32 batchCount:64 mapVersion:64 eventCount:64 byteCount:64
  * </pre>

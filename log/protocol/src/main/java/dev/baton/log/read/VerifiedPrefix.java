@@ -148,12 +148,7 @@ final class VerifiedPrefix {
     unfinishedPayload.put(part.payload());
     nextOffset = offset + 1;
     if (fragment.isLast()) {
-      applyBatches(
-          offset,
-          List.of(
-              new Batch(
-                  part.id(), part.environmentId(), part.eventCount(), unfinishedPayload.array())),
-          fragment.stamp());
+      applyBatches(offset, List.of(part.withPayload(unfinishedPayload.array())), fragment.stamp());
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The IDs and end sequences of the batches whose indexes are in {@code [firstIndex, endIndex)}, in
@@ -20,6 +21,9 @@ public final class BatchIdList {
 
     /** From {@link #baseSequence}; 0 if unknown. */
     final int[] sequenceOffsets = new int[CHUNK_ID_COUNT];
+
+    /** Only for sequences that no offset can express, which follow a restore. */
+    long @Nullable [] distantSequences;
 
     long baseSequence = -1;
     long logTimeMs;
@@ -61,7 +65,12 @@ public final class BatchIdList {
     }
     Chunk chunk = getChunk(index);
     long offset = Integer.toUnsignedLong(chunk.sequenceOffsets[toOffset(index)]);
-    return offset == 0 ? IdRun.UNKNOWN_SEQUENCE : chunk.baseSequence + offset;
+    if (offset != 0) {
+      return chunk.baseSequence + offset;
+    }
+    return chunk.distantSequences == null
+        ? IdRun.UNKNOWN_SEQUENCE
+        : chunk.distantSequences[toOffset(index)];
   }
 
   public void addId(long high, long low, long endSequence, long logTimeMs) {
@@ -78,7 +87,9 @@ public final class BatchIdList {
 
   /** Sets the end sequence of the newest ID, if there is one and it has none. */
   void setLastSequence(long endSequence) {
-    if (chunks.isEmpty() || endSequence == IdRun.UNKNOWN_SEQUENCE) {
+    if (chunks.isEmpty()
+        || endSequence == IdRun.UNKNOWN_SEQUENCE
+        || getEndSequence(endIndex - 1) != IdRun.UNKNOWN_SEQUENCE) {
       return;
     }
     Chunk chunk = chunks.getLast();
@@ -86,9 +97,14 @@ public final class BatchIdList {
       chunk.baseSequence = endSequence - 1;
     }
     long offset = endSequence - chunk.baseSequence;
-    if (chunk.sequenceOffsets[toOffset(endIndex - 1)] == 0 && (offset >>> Integer.SIZE) == 0) {
+    if ((offset >>> Integer.SIZE) == 0) {
       chunk.sequenceOffsets[toOffset(endIndex - 1)] = (int) offset;
+      return;
     }
+    if (chunk.distantSequences == null) {
+      chunk.distantSequences = new long[CHUNK_ID_COUNT];
+    }
+    chunk.distantSequences[toOffset(endIndex - 1)] = endSequence;
   }
 
   /** Returns the IDs from {@code fromIndex} on, {@code maxIdCount} at most. */

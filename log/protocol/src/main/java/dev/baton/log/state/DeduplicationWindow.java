@@ -92,14 +92,16 @@ public final class DeduplicationWindow {
     }
   }
 
+  /** Returns the latest index, because a replacement has the ID of an earlier batch. */
   private long findIndex(BatchId id) {
+    long latestIndex = ABSENT_INDEX;
     for (int slot = hashToSlot(id.high(), id.low()); slots[slot] != EMPTY; slot = nextSlot(slot)) {
       long index = decodeIndex(slots[slot]);
       if (ids.getHighWord(index) == id.high() && ids.getLowWord(index) == id.low()) {
-        return index;
+        latestIndex = Math.max(latestIndex, index);
       }
     }
-    return ABSENT_INDEX;
+    return latestIndex;
   }
 
   private void rebuildSlots(int slotCount) {

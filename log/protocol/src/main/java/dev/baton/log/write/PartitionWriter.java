@@ -4,7 +4,6 @@ import dev.baton.common.ConflictException;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
-import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
@@ -133,13 +132,15 @@ public final class PartitionWriter {
    * unconfirmed batch shares its outcome. A failure is an {@link UnavailableException}.
    */
   public CompletableFuture<Position> appendBatch(Batch batch) {
-    return findAck(batch.id()).orElseGet(() -> acceptBatch(batch));
+    return findAck(batch).orElseGet(() -> acceptBatch(batch));
   }
 
-  /** Returns the ack of a batch that is confirmed or accepted. */
-  public Optional<CompletableFuture<Position>> findAck(BatchId id) {
-    if (!state.window().containsId(id)) {
-      return acks.findAck(id);
+  /**
+   * Returns the ack of a batch that is confirmed or accepted; for a replacement, only the latter.
+   */
+  public Optional<CompletableFuture<Position>> findAck(Batch batch) {
+    if (batch.isReplacement() || !state.window().containsId(batch.id())) {
+      return acks.findAck(batch.id());
     }
     return Optional.of(
         lease.isValid()

@@ -113,12 +113,7 @@ final class RecordAssembler {
       fragmentOffset = 0;
       takeBatch();
     }
-    Batch part =
-        new Batch(
-            batch.id(),
-            batch.environmentId(),
-            batch.eventCount(),
-            Arrays.copyOfRange(batch.payload(), start, end));
+    Batch part = batch.withPayload(Arrays.copyOfRange(batch.payload(), start, end));
     return new LogRecord.Fragment(
         createStamp(),
         part,

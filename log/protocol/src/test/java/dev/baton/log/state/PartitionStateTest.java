@@ -53,6 +53,14 @@ class PartitionStateTest {
     assertThat(countIds(copy, 49_980, 49_990)).isZero();
   }
 
+  @Test
+  void idKeepsItsSequenceAfterTheJumpOfARestore() {
+    DeduplicationWindow window = new DeduplicationWindow();
+    window.addRun(new IdRun(0, 0, new long[] {7, 0, 7, 1}, new long[] {5, 1L << 40}));
+
+    assertThat(window.findEndSequence(new BatchId(7, 1))).isEqualTo(1L << 40);
+  }
+
   private static PartitionState createWriterState() {
     PartitionState state = new PartitionState(60_000);
     LongStream.rangeClosed(1, BATCH_COUNT).forEach(count -> addBatch(state, count));

@@ -49,7 +49,7 @@ public final class LogRestart {
   /** The tables that describe the log or hold positions in it. */
   private static final Pattern LOG_TABLE_NAMES =
       Pattern.compile(
-          "routes|route-confirmation|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
+          "routes|route-confirmation|consumers|retention|recovery-starts|replica-gaps|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
 
   /** More events than a partition can take in one second. */
   private static final long SEQUENCES_PER_EPOCH = 1L << 22;

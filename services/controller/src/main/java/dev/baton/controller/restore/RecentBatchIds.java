@@ -39,6 +39,9 @@ public final class RecentBatchIds {
   private static final Logger LOG = LoggerFactory.getLogger(RecentBatchIds.class);
   private static final long CALL_TIMEOUT_MS = 10_000;
 
+  /** A node reads the data files of the IDs in its reply to {@link #READ_SAVED}. */
+  private static final long READ_SAVED_TIMEOUT_MS = 120_000;
+
   /** A run fits one record of the log. */
   private static final int MAX_RUN_ID_COUNT = 32_768;
 
@@ -76,7 +79,7 @@ public final class RecentBatchIds {
                   node.rpcEndpoint(),
                   method,
                   new AbandonMethods.IdRequest(partition, fromSequence),
-                  CALL_TIMEOUT_MS));
+                  method.equals(READ_SAVED) ? READ_SAVED_TIMEOUT_MS : CALL_TIMEOUT_MS));
       if (runs.isEmpty()) {
         return;
       }

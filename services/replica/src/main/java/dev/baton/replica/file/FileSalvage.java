@@ -26,7 +26,6 @@ final class FileSalvage {
   /** Each part is an open file and a gap in every answer, so only the largest are stored. */
   private static final int MAX_PART_COUNT = 64;
 
-  private final ShardFiles shard;
   private final DataFile file;
   private final BlockMerger merger = new BlockMerger();
   private final SortedMap<Integer, List<EncodedBlock>> intactBlocks = new TreeMap<>();
@@ -35,43 +34,47 @@ final class FileSalvage {
   /** They contain all events of the damaged blocks, and those of other environments between. */
   private final List<SequenceRange> damagedRanges = new ArrayList<>();
 
-  private FileSalvage(ShardFiles shard, DataFile file) {
-    this.shard = shard;
+  private FileSalvage(DataFile file) {
     this.file = file;
   }
 
   static void salvageFile(ShardFiles shard, FileInfo info) throws IOException {
     try (DataFile file = new DataFile(shard.openDirectory(), info)) {
-      // Another file's content under this name would have intact blocks too.
-      FileLabel label = file.findLabel().orElse(null);
-      if (label == null
-          || (label.content().equals(info.content())
-              && label.partition() == shard.partition()
-              && label.clusterId().equals(shard.getManifest().clusterId()))) {
-        new FileSalvage(shard, file).storeParts();
+      FileSalvage salvage = new FileSalvage(file);
+      SequenceSet missing = shard.getManifest().findMissingSequences();
+      for (SequenceRange range : salvage.selectParts(shard.createLoader(), missing)) {
+        List<FileInfo> part = List.of(salvage.writePart(shard, range));
+        shard.commitChange(part, manifest -> manifest.replaceFiles(List.of(), part));
       }
     } catch (CorruptDataException | UnsupportedVersionException e) {
       LOG.warn("Cannot use the blocks of a damaged file: {}", e.getMessage());
     }
   }
 
-  private void storeParts() throws IOException {
+  /** Returns what {@link #salvageFile} stores if all events of the file are missing. */
+  static SequenceSet findIntactSequences(ShardLoader loader, FileInfo info) throws IOException {
+    try (DataFile file = new DataFile(loader.directory(), info)) {
+      return new SequenceSet(
+          new FileSalvage(file).selectParts(loader, info.content().toSequences()));
+    } catch (CorruptDataException | UnsupportedVersionException _) {
+      return new SequenceSet(List.of());
+    }
+  }
+
+  private List<SequenceRange> selectParts(ShardLoader loader, SequenceSet missing) {
+    FileInfo.Content content = file.info().content();
+    // Another file's content under this name would have intact blocks too.
+    if (!file.findLabel()
+        .map(label -> label.content().equals(content) && loader.ownsLabel(label))
+        .orElse(true)) {
+      return List.of();
+    }
     file.listEnvironmentIds().forEach(this::inspectEnvironment);
     SequenceSet lost = new SequenceSet(damagedRanges).subtract(new SequenceSet(intactRanges));
-    SequenceSet usable =
-        shard
-            .getManifest()
-            .findMissingSequences()
-            .intersect(file.info().content().toSequences())
-            .subtract(lost);
-    for (SequenceRange range :
-        usable.ranges().stream()
-            .sorted(Comparator.comparingLong(each -> each.firstSequence() - each.endSequence()))
-            .limit(MAX_PART_COUNT)
-            .toList()) {
-      List<FileInfo> part = List.of(writePart(range));
-      shard.commitChange(part, manifest -> manifest.replaceFiles(List.of(), part));
-    }
+    return missing.intersect(content.toSequences()).subtract(lost).ranges().stream()
+        .sorted(Comparator.comparingLong(each -> each.firstSequence() - each.endSequence()))
+        .limit(MAX_PART_COUNT)
+        .toList();
   }
 
   private void inspectEnvironment(int environmentId) {
@@ -96,7 +99,7 @@ final class FileSalvage {
     }
   }
 
-  private FileInfo writePart(SequenceRange range) throws IOException {
+  private FileInfo writePart(ShardFiles shard, SequenceRange range) throws IOException {
     FileInfo.Content whole = file.info().content();
     try (PendingFile output = shard.createFile(0)) {
       DataFileWriter writer = new DataFileWriter(output);

@@ -96,6 +96,10 @@ public final class ShardFiles {
     return files == null ? new SequenceSet(List.of()) : files.getGaps();
   }
 
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
   public boolean hasUnlistedFiles() {
     return !unlistedFiles.isEmpty();
   }

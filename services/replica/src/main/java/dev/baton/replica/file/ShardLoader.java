@@ -2,6 +2,7 @@ package dev.baton.replica.file;
 
 import dev.baton.common.ConflictException;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.UnsupportedVersionException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,16 +69,38 @@ record ShardLoader(ShardDirectory directory, String clusterId, int partition) {
    * another cluster's.
    */
   FileInfo describeFile(long id) throws IOException {
-    long sizeBytes;
-    try (ShardDirectory.InputFile input = directory.openFile(FileInfo.formatName(id))) {
-      sizeBytes = input.getSize();
-    }
-    try (DataFile file =
-        new DataFile(directory, new FileInfo(id, sizeBytes, 0, new FileInfo.Content(0, 0, 0, 0)))) {
+    try (DataFile file = openUndescribedFile(id)) {
+      long sizeBytes = file.info().sizeBytes();
       FileLabel label = file.readVerifiedLabel();
       checkOwner(label.clusterId(), label.partition());
       return new FileInfo(id, sizeBytes, file.computeChecksum(sizeBytes), label.content());
     }
+  }
+
+  /**
+   * Describes a file of this replica that may be damaged, with checksum 0, if its label is intact.
+   */
+  Optional<FileInfo> findLabeledFile(long id) throws IOException {
+    try (DataFile file = openUndescribedFile(id)) {
+      return file.findLabel()
+          .filter(this::ownsLabel)
+          .map(label -> new FileInfo(id, file.info().sizeBytes(), 0, label.content()));
+    } catch (CorruptDataException | UnsupportedVersionException _) {
+      return Optional.empty();
+    }
+  }
+
+  boolean ownsLabel(FileLabel label) {
+    return label.clusterId().equals(clusterId) && label.partition() == partition;
+  }
+
+  private DataFile openUndescribedFile(long id) throws IOException {
+    long sizeBytes;
+    try (ShardDirectory.InputFile input = directory.openFile(FileInfo.formatName(id))) {
+      sizeBytes = input.getSize();
+    }
+    return new DataFile(
+        directory, new FileInfo(id, sizeBytes, 0, new FileInfo.Content(0, 0, 0, 0)));
   }
 
   private void checkOwner(String ownerClusterId, int ownerPartition) {

@@ -94,6 +94,29 @@ public record ShardRepair(ShardFiles shard) {
     }
   }
 
+  /**
+   * Copies the damaged files of {@code source} that overlap missing events, as unlisted files. An
+   * accepted loss then keeps their intact blocks.
+   */
+  public void copyDamagedFiles(ShardFiles source) throws IOException {
+    SequenceSet missing = shard.getManifest().findMissingSequences();
+    for (FileInfo info : source.unlistedFiles.listDescribedFiles()) {
+      if (missing.intersect(info.content().toSequences()).isEmpty()) {
+        continue;
+      }
+      try (DataFile file = new DataFile(source.openDirectory(), info);
+          PendingFile target = shard.createFile(info.sizeBytes())) {
+        while (target.sizeBytes() < info.sizeBytes()) {
+          int length = (int) Math.min(RANGE_BYTES, info.sizeBytes() - target.sizeBytes());
+          target.appendBytes(file.readRange(target.sizeBytes(), length));
+        }
+        target.finishFile(info.content());
+      } catch (CorruptDataException e) {
+        LOG.warn("Cannot use the blocks of a damaged file: {}", e.getMessage());
+      }
+    }
+  }
+
   /** Stores those of {@code blocks}, which are in order, that are missing. */
   public void insertBlocks(List<LogBlock> blocks, long wallClockMs) throws IOException {
     SequenceSet missing = shard.getManifest().findMissingSequences();

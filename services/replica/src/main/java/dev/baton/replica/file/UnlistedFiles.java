@@ -93,7 +93,11 @@ final class UnlistedFiles {
       } catch (ConflictException | UnsupportedVersionException _) {
         states.put(id, new Foreign());
       } catch (CorruptDataException e) {
-        states.put(id, isReadError(e) ? new Unread() : new Unusable(ANY_SEQUENCE, null));
+        states.put(
+            id,
+            isReadError(e)
+                ? new Unread()
+                : new Unusable(ANY_SEQUENCE, loader.findLabeledFile(id).orElse(null)));
       }
     }
     return states.values().stream()

@@ -1,6 +1,5 @@
 package dev.baton.replica.lifecycle;
 
-import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.SequenceSet;
 import java.util.List;
 
@@ -20,13 +19,11 @@ final class GapConfirmation {
     return gaps.isEmpty() ? gaps : gaps.subtract(confirmed);
   }
 
-  /** {@code gaps} were known before {@code peers} were read, and are left after the copy. */
-  void recordSearch(SequenceSet gaps, List<Manifest> peers, long nowMs) {
-    SequenceSet fillable = new SequenceSet(List.of());
-    for (Manifest peer : peers) {
-      SequenceSet unflushed = SequenceSet.of(peer.checkpoint().sequence(), Long.MAX_VALUE);
-      fillable = fillable.union(peer.findStoredSequences()).union(unflushed);
-    }
+  /**
+   * {@code gaps} were known before the peers reported {@code fillable}, and are left after the
+   * copy.
+   */
+  void recordSearch(SequenceSet gaps, SequenceSet fillable, long nowMs) {
     if (selectUnconfirmed(gaps).intersect(fillable).isEmpty() || nowMs >= deadlineMs) {
       confirmed = confirmed.union(gaps);
       deadlineMs = Long.MAX_VALUE;

@@ -13,6 +13,7 @@ record ReplicaContext(
     FlushScheduler flushes,
     OpenSnapshots snapshots,
     ProgressPublisher publisher,
+    GapPublisher gapPublisher,
     Peers peers,
     RecordedDecisions decisions,
     RetentionClock clock,

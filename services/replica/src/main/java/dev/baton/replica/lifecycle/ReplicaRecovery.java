@@ -70,10 +70,17 @@ final class ReplicaRecovery {
         .thenComposeAsync(
             _ ->
                 files.getGaps().isEmpty() || hasLocalRetention()
-                    ? CompletableFuture.completedFuture(List.<Manifest>of())
+                    ? CompletableFuture.completedFuture(List.<Peers.Copy>of())
                     : fillGaps(),
             context.loop())
+        .thenCompose(_ -> publishGaps(files.getGaps()))
         .thenRun(() -> confirmation.confirmGaps(files.getGaps()));
+  }
+
+  private CompletableFuture<Void> publishGaps(SequenceSet gaps) {
+    return context
+        .gapPublisher()
+        .publishGaps(files.getManifest(), gaps, peers.listQueryNodes(partition));
   }
 
   /** Returns the gaps of the files and of {@code tail} that a peer may yet fill. Thread-safe. */
@@ -93,11 +100,20 @@ final class ReplicaRecovery {
         : files.getGaps().union(new SequenceSet(tail.gaps()));
   }
 
+  /** Only a placed replica will flush more. */
+  private SequenceSet findFillableSequences(List<Peers.Copy> copies) {
+    List<String> placedNodes = peers.listPlacedNodes(partition);
+    return collectSequences(copies, Manifest::findStoredSequences)
+        .union(
+            collectSequences(
+                copies.stream().filter(copy -> placedNodes.contains(copy.nodeName())).toList(),
+                manifest -> SequenceSet.of(manifest.checkpoint().sequence(), Long.MAX_VALUE)));
+  }
+
   /** Completes with the manifests that the peers had before the copy. */
-  private CompletableFuture<List<Manifest>> fillGaps() {
+  private CompletableFuture<List<Peers.Copy>> fillGaps() {
     return findCopies()
         .thenCompose(copies -> {
-          List<Manifest> manifests = copies.stream().map(Peers.Copy::manifest).toList();
           // The copy threads may be busy with other partitions for minutes.
           boolean hasSource =
               files.hasUnlistedFiles()
@@ -111,7 +127,7 @@ final class ReplicaRecovery {
                   LOG.warn(
                       "Cannot fill the gaps of partition {}: {}", partition, failure.toString());
                 }
-                return manifests;
+                return copies;
               });
         });
   }
@@ -163,13 +179,14 @@ final class ReplicaRecovery {
             searchesGaps
                 ? fillGaps()
                     .thenAcceptAsync(
-                        manifests ->
+                        copies ->
                             confirmation.recordSearch(
                                 gaps.intersect(findGaps(tail)),
-                                manifests,
+                                findFillableSequences(copies),
                                 context.loop().monotonicMs()),
                         context.loop())
-                : CompletableFuture.completedFuture(null));
+                : CompletableFuture.completedFuture(null))
+        .thenCompose(_ -> publishGaps(findGaps(tail)));
   }
 
   /** Opens the files of an unplaced replica, so that peers can read them. */

@@ -76,6 +76,7 @@ public final class ReplicaSet implements Shards {
             new FlushScheduler(runtime, budget),
             new OpenSnapshots(runtime.bufferBytes()),
             new ProgressPublisher(loop, node.cluster().metadata(), nodeName),
+            new GapPublisher(node.cluster()),
             new Peers(node.cluster(), nodeName),
             new RecordedDecisions(node.cluster()),
             new RetentionClock(node.cluster(), loop),
@@ -101,6 +102,10 @@ public final class ReplicaSet implements Shards {
     runtime.disk().listPartitions().forEach(this::addReplica);
     context.metrics().addGauges(replicas.values(), context.budget());
     Peers.serveFiles(node.rpc(), this::getReplica, runtime.diskExecutor());
+    node.rpc()
+        .addMethod(
+            GapPublisher.READ_INVENTORY,
+            partition -> CompletableFuture.completedFuture(getInventory(partition)));
     new StorageReports(context, replicas).addMethods(node.rpc());
     node.health().addReadinessCheck(this::listProblems);
     node.health()
@@ -220,6 +225,13 @@ public final class ReplicaSet implements Shards {
       throw createAbsenceException(partition);
     }
     return replica;
+  }
+
+  private GapPublisher.Inventory getInventory(int partition) {
+    Replica replica = replicas.get(partition);
+    return replica == null
+        ? GapPublisher.Inventory.EMPTY
+        : GapPublisher.Inventory.of(replica.files(), replica.isPlaced());
   }
 
   private UnavailableException createAbsenceException(int partition) {

@@ -128,6 +128,23 @@ class RepairLimitsTest extends ReplicaScenario {
     assertThat(readEvents(node)).hasSize(5);
   }
 
+  @Test
+  void fileWithADamagedBlockAndNoManifestKeepsItsIntactBlocks() throws IOException {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 5);
+    appendAndTrim();
+    node.stopProcess();
+    node.disk = node.disk.copyDisk();
+    node.disk.openDirectory(0).deleteFile("manifest");
+
+    flipFirstByte(node);
+    requestLossAcceptance(node);
+    node.startProcess();
+    simulation.advanceTime(20_000);
+
+    assertThat(readEvents(node)).hasSize(5);
+  }
+
   private static void flipFirstByte(SimulatedQueryNode node) {
     byte[] bytes = node.disk.readFile(0, "1.data");
     bytes[0] ^= 1;

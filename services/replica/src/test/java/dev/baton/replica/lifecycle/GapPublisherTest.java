@@ -1,0 +1,92 @@
+package dev.baton.replica.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.SequenceRange;
+import dev.baton.metadata.registry.ReplicaGaps;
+import dev.baton.replica.file.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What replicas record of their gaps, and when they answer with one. */
+class GapPublisherTest extends ReplicaScenario {
+  private static final List<SequenceRange> FIRST_BATCH = List.of(new SequenceRange(0, 5));
+  private static final ReplicaGaps LOST = new ReplicaGaps(FIRST_BATCH, List.of(), List.of());
+
+  @Test
+  void acceptedLossIsRecordedUntilItsEventsReturn() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    startNode("unplaced", UNLIMITED);
+    appendAndTrim();
+    SimulatedDisk backup = nodes.getLast().disk.copyDisk();
+
+    nodes.forEach(SimulatedQueryNode::stopProcess);
+    nodes.forEach(GapPublisherTest::damageFile);
+    requestLossAcceptance(nodes.getFirst());
+    nodes.forEach(SimulatedQueryNode::startProcess);
+    simulation.advanceTime(30_000);
+    assertThat(cluster.getReplicaGaps(0)).isEqualTo(LOST);
+
+    restartNode(nodes.getLast(), () -> nodes.getLast().disk = backup);
+    assertThat(cluster.getReplicaGaps(0)).isEqualTo(ReplicaGaps.NONE);
+  }
+
+  @Test
+  void gapIsUndecidedUntilAStoppedNodeIsRemoved() {
+    acceptLossWithoutPeer();
+    assertThat(cluster.getReplicaGaps(0))
+        .isEqualTo(new ReplicaGaps(List.of(), FIRST_BATCH, List.of("b")));
+
+    cluster.removeNode("b");
+    simulation.advanceTime(20_000);
+    assertThat(cluster.getReplicaGaps(0)).isEqualTo(LOST);
+  }
+
+  @Test
+  void returningPeerEndsAnUndecidedGap() {
+    acceptLossWithoutPeer().startProcess();
+    simulation.advanceTime(60_000);
+
+    assertThat(cluster.getReplicaGaps(0)).isEqualTo(ReplicaGaps.NONE);
+  }
+
+  @Test
+  void recordsNothingBeforeTheUpgradeIsFinalized() {
+    cluster.setFeatureLevel(3);
+    acceptLossWithoutPeer();
+
+    assertThat(cluster.getReplicaGaps(0)).isEqualTo(ReplicaGaps.NONE);
+  }
+
+  @Test
+  void formerReplicaDelaysNoAnswerAfterAnAbandonment() {
+    SimulatedQueryNode node = startPlacedPair(UNLIMITED).getFirst();
+    appendBatches(1, 5, 20_000);
+    placeReplicas("a");
+
+    cluster.abandonedRange = new SequenceRange(5, 10);
+    appendBatches(2, 5, 0);
+    simulation.advanceTime(10_000);
+
+    assertThat(readEvents(node)).isEqualTo(listLoggedEventsExcept(5, 10));
+    assertThat(cluster.getReplicaGaps(0).lost()).containsExactly(cluster.abandonedRange);
+  }
+
+  /** Returns the stopped peer, which has the events. */
+  private SimulatedQueryNode acceptLossWithoutPeer() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    appendAndTrim();
+    nodes.getLast().stopProcess();
+    restartNode(
+        nodes.getFirst(),
+        () -> {
+          damageFile(nodes.getFirst());
+          requestLossAcceptance(nodes.getFirst());
+        });
+    return nodes.getLast();
+  }
+
+  private static void damageFile(SimulatedQueryNode node) {
+    node.disk.writeFile(0, "1.data", new byte[1]);
+  }
+}

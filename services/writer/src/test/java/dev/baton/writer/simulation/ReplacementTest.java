@@ -1,0 +1,98 @@
+package dev.baton.writer.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.LoggedBatch;
+import dev.baton.log.PartitionCursor;
+import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
+import dev.baton.log.ReadResult;
+import dev.baton.log.SequenceRange;
+import dev.baton.log.simulation.Simulation;
+import dev.baton.metadata.registry.ReplicaGaps;
+import dev.baton.metadata.registry.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resends of three batches, of which the replicas lack the second. */
+class ReplacementTest {
+  private static final List<SequenceRange> SECOND_BATCH = List.of(new SequenceRange(2, 4));
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+  private final PartitionedLog log = cluster.startNode("client").log();
+
+  /** The larger batches are fragmented. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3_000})
+  void lostBatchIsStoredOnceMoreAndOnlyForReplicas(int payloadBytes) {
+    List<CompletableFuture<Position>> acks = new ArrayList<>(sendBatches(payloadBytes));
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of()));
+
+    acks.addAll(sendBatches(payloadBytes));
+    acks.addAll(sendBatches(payloadBytes));
+    simulation.advanceTime(10_000);
+    cluster.ingestNames().forEach(cluster::startNode);
+    acks.addAll(sendBatches(payloadBytes));
+    simulation.advanceTime(30_000);
+
+    acks.forEach(ack -> assertThat(ack).isCompleted());
+    assertThat(readBatches())
+        .map(logged -> logged.batch().id().low())
+        .containsExactly(0L, 1L, 2L, 1L);
+    assertThat(readBatches())
+        .map(LoggedBatch::isDuplicate)
+        .containsExactly(false, false, false, true);
+  }
+
+  @Test
+  void resendIsRefusedWhileAStoppedNodeMayHaveTheBatch() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(List.of(), SECOND_BATCH, List.of("query-2")));
+
+    List<CompletableFuture<Position>> acks = sendBatches(10);
+    simulation.advanceTime(10_000);
+
+    assertThat(acks)
+        .map(CompletableFuture::isCompletedExceptionally)
+        .containsExactly(false, true, false);
+    assertThat(acks.get(1).exceptionNow()).hasMessageContaining("query-2");
+    assertThat(readBatches()).hasSize(3);
+  }
+
+  private void recordGaps(ReplicaGaps gaps) {
+    cluster.putEntry(Tables.REPLICA_GAPS, "0", gaps);
+    simulation.advanceTime(1_000);
+  }
+
+  private List<CompletableFuture<Position>> sendBatches(int payloadBytes) {
+    return IntStream.range(0, 3)
+        .mapToObj(index ->
+            log.appendBatch(
+                0, new Batch(new BatchId(7, index), 1, 2, new byte[payloadBytes]), 30_000))
+        .toList();
+  }
+
+  private List<LoggedBatch> readBatches() {
+    List<LoggedBatch> batches = new ArrayList<>();
+    try (PartitionCursor cursor = log.openCursor(0, Checkpoint.START)) {
+      for (int readCount = 0; readCount < 50; readCount++) {
+        CompletableFuture<ReadResult> read = cursor.readNext();
+        simulation.advanceUntil(5_000, read::isDone);
+        batches.addAll(read.resultNow().batches());
+      }
+    }
+    return batches;
+  }
+}
