@@ -30,3 +30,13 @@ The restore now needs each log cluster that is not retired to answer, or `--lost
 engines, and its control restores 200 of 200. The remedy is still `--discard-log`; rebuilding the routes from the segments was not tried.
 
 Tests: `RouteConfirmationTest`, and `SegmentStoreContract.searchFindsALaterSegmentOnceItHasABatch` on both engines.
+
+## K10's undone change of a key, narrowed
+
+If all nodes crashed within about 150 ms of a change of a key or an environment, and the controllers lost their disks, no copy had the change, and the restore undid it without an error.
+
+The controller already waits for each running query node to confirm such a change, a deletion or a widening before it replies. A query node now syncs its copy of the metadata before it confirms.
+That costs one read of the metadata and one sync for each change. It waits for its disk for at most 500 ms, because one stalled disk would otherwise fail every revocation.
+So the case remains only if no query node runs, or all their disks stall or fail.
+
+Tests: `MetadataIdentityTest.requestedUpdateStoresEveryEarlierChange` and `KeyLeaseTest.nodeStoresTheMetadataBeforeItConfirmsAChangeUnlessItsDiskStalls`.

@@ -54,8 +54,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Wires the modules that make up each role. */
@@ -124,7 +126,7 @@ final class Roles {
             MetadataCopy copy = startMetadataCopy();
             yield () -> {
               copy.requireUsableIn(node.cluster().awaitSettings());
-              startQueryNode();
+              startQueryNode(copy);
             };
           }
           case JOB -> this::startJobNode;
@@ -203,8 +205,8 @@ final class Roles {
             .startServer(settings, node));
   }
 
-  private KeyAuthenticator startAuthenticator() {
-    KeyAuthenticator authenticator = new KeyAuthenticator(node);
+  private KeyAuthenticator startAuthenticator(Supplier<CompletableFuture<Void>> storeMetadata) {
+    KeyAuthenticator authenticator = new KeyAuthenticator(node, storeMetadata);
     trackService(
         new PeriodicTask(
             "key-lease",
@@ -215,7 +217,7 @@ final class Roles {
   }
 
   private void startIngestNode() {
-    KeyAuthenticator authenticator = startAuthenticator();
+    KeyAuthenticator authenticator = startAuthenticator(CompletableFuture::allOf);
     EventLoop loop = connection.threads().selectProtocolLoop();
     WriterService writers = trackService(WriterService.start(node, loop, openStores()));
     trackService(IngestService.start(node, authenticator, writers.log(), loop));
@@ -248,11 +250,11 @@ final class Roles {
     return copy;
   }
 
-  private void startQueryNode() {
+  private void startQueryNode(MetadataCopy copy) {
     RestoredPartitions.includeInEnvironments(node);
     // Peers take a node that serves keys but no maps for one of release 0.1.0.
     PartitionMaps maps = new PartitionMaps(node);
-    KeyAuthenticator authenticator = startAuthenticator();
+    KeyAuthenticator authenticator = startAuthenticator(copy::requestUpdate);
     ReplicaSettings settings =
         new ReplicaSettings(
             TimeUnit.SECONDS.toMillis(topology.replicaMaxAgeSeconds()), topology.replicaMaxBytes());

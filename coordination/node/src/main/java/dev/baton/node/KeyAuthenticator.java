@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a request's key to its environment, without asking a controller. Thread-safe. */
@@ -33,6 +35,9 @@ public final class KeyAuthenticator {
   /** Entry versions by key of the environment table. */
   public record EnvironmentVersions(Map<String, Long> versions) {}
 
+  /** A stalled disk must not fail a revocation, whose calls time out after a second. */
+  private static final long STORE_TIMEOUT_MS = 500;
+
   private final MetadataStore metadata;
   private final KeyLease lease;
   private final TableCache<Environment> environments;
@@ -41,6 +46,11 @@ public final class KeyAuthenticator {
 
   /** Blocks until the environments have loaded. A node creates one instance. */
   public KeyAuthenticator(NodeContext node) {
+    this(node, CompletableFuture::allOf);
+  }
+
+  /** Confirms a change only after {@code storeMetadata}, so that a restore does not undo it. */
+  public KeyAuthenticator(NodeContext node, Supplier<CompletableFuture<Void>> storeMetadata) {
     metadata = node.cluster().metadata();
     environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
     environments.addListener(this::indexEnvironment);
@@ -48,7 +58,14 @@ public final class KeyAuthenticator {
     node.http().addClientIdentifier(this::identifyClient);
     node.rpc()
         .addMethod(
-            HAS_VERSIONS, request -> CompletableFuture.completedFuture(hasVersions(request)));
+            HAS_VERSIONS,
+            request ->
+                hasVersions(request)
+                    ? storeMetadata
+                        .get()
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(true, STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    : CompletableFuture.completedFuture(false));
   }
 
   /** Returns the lease that the node must keep renewing. */

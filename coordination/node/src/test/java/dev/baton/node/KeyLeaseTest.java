@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,33 @@ class KeyLeaseTest {
     try (var _ = startRenewals(local)) {
       assertThat(authenticateKey(local, "read", ApiKey.Kind.READ)).isEqualTo(SHOP);
     }
+  }
+
+  @Test
+  void nodeStoresTheMetadataBeforeItConfirmsAChangeUnlessItsDiskStalls() {
+    long version = registry.updateEntry(Tables.ENVIRONMENTS, "1", _ -> SHOP).join().version();
+    NodeContext node = contexts.get("query-1");
+    AtomicInteger storeCount = new AtomicInteger();
+    var _ =
+        new KeyAuthenticator(
+            node,
+            () -> {
+              storeCount.incrementAndGet();
+              return new CompletableFuture<>();
+            });
+
+    boolean isConfirmed =
+        node.cluster()
+            .rpc()
+            .call(
+                node.self().rpcEndpoint(),
+                KeyAuthenticator.HAS_VERSIONS,
+                new KeyAuthenticator.EnvironmentVersions(Map.of("1", version)),
+                30_000)
+            .join();
+
+    assertThat(isConfirmed).isTrue();
+    assertThat(storeCount).hasValue(1);
   }
 
   @Test

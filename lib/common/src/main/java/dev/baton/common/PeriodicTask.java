@@ -1,6 +1,7 @@
 package dev.baton.common;
 
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,7 @@ public final class PeriodicTask implements Service {
 
   private final String name;
   private final ScheduledExecutorService executor;
+  private final Runnable run;
   private boolean isFailing;
 
   public PeriodicTask(String name, long intervalMs, BooleanSupplier condition, Runnable action) {
@@ -24,8 +26,17 @@ public final class PeriodicTask implements Service {
     executor =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name(name).daemon().factory());
-    executor.scheduleWithFixedDelay(
-        () -> runAction(condition, action), 0, intervalMs, TimeUnit.MILLISECONDS);
+    run = () -> runAction(condition, action);
+    executor.scheduleWithFixedDelay(run, 0, intervalMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Adds one run that does not wait for the interval, unless the task is closed. */
+  public void requestRun() {
+    try {
+      executor.execute(run);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Task {} is closed", name, e);
+    }
   }
 
   @Override

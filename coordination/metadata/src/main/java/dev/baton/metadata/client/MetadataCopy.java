@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,12 @@ public final class MetadataCopy implements Service {
   private final RemoteMetadataStore store;
   private final ToLongFunction<MetadataImage> readRestoreTimeMs;
   private final List<Table<?>> progressTables;
+  private final FeatureGate features;
+
+  /** Completed by the next update that starts. */
+  private final AtomicReference<@Nullable CompletableFuture<Void>> requestedUpdate =
+      new AtomicReference<>();
+
   private final PeriodicTask task;
   private volatile MetadataImage stored = MetadataImage.EMPTY;
   private volatile @Nullable String fault;
@@ -83,6 +90,7 @@ public final class MetadataCopy implements Service {
     this.progressTables = progressTables;
     this.readRestoreTimeMs = readRestoreTimeMs;
     this.store = store;
+    this.features = features;
     path = dataDirectory.resolve(DIRECTORY_NAME);
     directory = new ImageDirectory(path);
     try {
@@ -97,7 +105,7 @@ public final class MetadataCopy implements Service {
             "metadata-copy",
             UPDATE_INTERVAL_MS,
             () -> features.isEnabled(Feature.BACKUP),
-            this::updateCopy);
+            this::runUpdate);
   }
 
   /** Reads the copy of a stopped node, which is empty if the node keeps none. */
@@ -110,6 +118,20 @@ public final class MetadataCopy implements Service {
         ? CompletableFuture.supplyAsync(
             () -> rereadImage().answerRequest(request), Thread::startVirtualThread)
         : CompletableFuture.completedFuture(stored.answerRequest(request));
+  }
+
+  /** Completes once an update that starts after this call has ended, also if it has failed. */
+  public CompletableFuture<Void> requestUpdate() {
+    if (!features.isEnabled(Feature.BACKUP)) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> update = new CompletableFuture<>();
+    CompletableFuture<Void> earlier = requestedUpdate.compareAndExchange(null, update);
+    if (earlier != null) {
+      return earlier.copy();
+    }
+    task.requestRun();
+    return update.copy();
   }
 
   /** Returns why the copy is not current although the controllers may be. */
@@ -146,6 +168,17 @@ public final class MetadataCopy implements Service {
   private boolean isOfReplacedRehearsal(ClusterSettings current) {
     return !current.describesRehearsal()
         && stored.findSettings().filter(ClusterSettings::describesRehearsal).isPresent();
+  }
+
+  private void runUpdate() {
+    CompletableFuture<Void> update = requestedUpdate.getAndSet(null);
+    try {
+      updateCopy();
+    } finally {
+      if (update != null) {
+        update.complete(null);
+      }
+    }
   }
 
   private void updateCopy() {

@@ -316,6 +316,22 @@ class MetadataIdentityTest {
   }
 
   @Test
+  void requestedUpdateStoresEveryEarlierChange(@TempDir Path directory) throws IOException {
+    try (MetadataCopy copy =
+        new MetadataCopy(directory, store, FeatureGate.ALL_ENABLED, _ -> 0, List.of())) {
+      for (int index = 0; index < 5; index++) {
+        String value = "value" + index;
+        store.updateEntry(TABLE, "a", _ -> value).join();
+
+        copy.requestUpdate().join();
+
+        assertThat(MetadataCopy.readStoredImage(directory).readTable(TABLE))
+            .containsEntry("a", value);
+      }
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = "K10", message = "the routes in the copy")
   void routeTakesEffectOnlyOnceACopyHasIt(@TempDir Path directory) throws IOException {
     new ImageDirectory(directory.resolve(MetadataCopy.DIRECTORY_NAME))
