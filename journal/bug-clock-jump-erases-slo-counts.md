@@ -17,4 +17,4 @@ whether others tick, and then adopts their time. That delays the recovery from a
 **Cost.** One call to each controller every 10 s, from feature level 4. A starting job node waits for that sample, up to 2 s if a controller
 hangs. After a host's suspension, notifications have early times for up to an hour.
 
-**Test.** `WrongClockTest`. Two older tests had used this very jump to pass time.
+**Test.** `WrongClockTest`, in which a restart of all nodes during a jump is expected to fail. Two older tests had used this very jump to pass time.

@@ -6,7 +6,7 @@
 
 Only counts and sums waited for a whole window. Now every calculation has the bounds within which more events could move it, and a formula
 combines those by interval arithmetic. The earlier test of the operands' extremes was unsound for a formula that is not monotonic. Making sums wait too, because values may be negative,
-was undone: `JobsIT` showed that a high sum over a long window then misses its alert. That case is open (`KnownAlertIssuesTest`). **Cost:** a new or restarted trigger on an average, a percentile or a ratio cannot fire for one
+was undone: `JobsIT` showed that a high sum over a long window then misses its alert. See [senders-4](bug-rule-boundary-cases.md) for that case, and [rulefix-1](bug-first-window-never-evaluated.md) for a fault of this fix. **Cost:** a new or restarted trigger on an average, a percentile or a ratio cannot fire for one
 `time_range`, and is `incomplete` meanwhile. **Test:** `PartialWindowTest`. Six older test classes relied on the early firing in their set-up.
 
 ## K20: A trigger combined units
@@ -27,11 +27,21 @@ Not built: advancing the horizon during a backlog. Wrong clocks make that unsafe
 
 ## K57: Notifications were dropped
 
-The limits of 32 for each channel and of one day are gone. A refused URL or password is retried, but yields to a later notification after 5 minutes: a
-webhook that always answers 404 to resolutions would otherwise never get another alert. Other 3xx and 4xx stay final, because some recipients answer 302
-or 409 to a request that they have processed. A full outbox drops superseded notifications first. No fix is possible for an unbounded outage; stopping the
-evaluations instead would let one dead recipient silence the others. Every drop is counted in the rule's warnings. **Cost:** a dead recipient keeps up to
-32 MiB, and is tried every 30 s, until it is removed. **Tests:** `RecipientOutageTest`; `StateLimitsTest` for the order of drops (written after the fix).
+The limits of 32 for each channel and of one day are gone. The first fix still dropped a refused notification after 5 minutes if a later one waited, and everything
+beyond 32 MiB, and it exempted both from the promise. The promise has its released wording again.
+
+- **Refusals.** A refused URL or password is retried for as long as the rule has the recipient. Strict order alone would fail a webhook that answers 404 to every resolution: it
+  would never get another alert. So after 5 minutes the next notification is tried, and the refused one is final only if the webhook accepts that and refuses it again. A webhook that
+  is repaired between those requests gets the two in reverse order, and the later one once more. Other 3xx and 4xx stay final: the recipient has the
+  notification, and some answer 302 or 409 to a request that they have processed.
+- **A full outbox.** From 24 MiB the fold applies no further transition, and their seconds stay due. A burst, a catch-up or a recipient's outage of up to an hour
+  thus loses nothing.
+- **What remains.** Finite memory cannot hold an unbounded outage. Waiting without a timeout was rejected: windows are finite too, so it would end in skipped evaluations, and
+  one dead recipient would then cost all others their alerts. After an hour without progress, the outbox drops superseded notifications first. So it does if edits add 8 MiB during
+  the wait, or if the job nodes lack memory. Every drop is counted in the rule's warnings.
+
+**Cost:** a dead recipient keeps up to 32 MiB, and is tried every 30 s, until it is removed. If it fills 24 MiB within its first hour, its environment's alerts wait for the rest of that hour.
+**Tests:** `RecipientOutageTest`; `StateLimitsTest` for the order of drops (written after the fix); `KnownAlertIssuesTest` for the rest.
 
 ## K22: A late request fired a resolved alert at Alertmanager
 

@@ -7,4 +7,9 @@
 | An array and its JSON text were one group. | Both became the same string in the key. | The key tags JSON values. Older rules keep their keys, because a changed key would fire a false alert for the silent old group. | `GroupedAggregationTest` |
 | A new rule was refused at half of a limit. | It had to fit one group's share. | It may exceed that if the total allows, from feature level 4. | `RuleStoreTest` |
 | `budget_rate` did not fire at exactly its threshold. | Two roundings. | A value within 4 ulps of the threshold equals it, also for `exhaustion_time`. | `AlertEvaluationTest` |
-| A new `SUM > N` fired before a negative value arrived. | See [opsfix-3](bug-open-limits-of-alerts.md). | Tried and undone. | `KnownAlertIssuesTest` |
+| A new `SUM > N` fired before a negative value arrived. | A positive sum was taken to have no negative values before the rule's counts begin. | Saving queries the `MIN` of the window. If that is negative, the trigger waits for a whole window. | `PartialWindowTest` |
+
+Making every sum wait was [tried and undone](bug-open-limits-of-alerts.md). The finder's own case, +90 and then -100, still fires and resolves, and that is right: a query of the window
+gives 90 in between, and an old trigger does the same. The alert is false only if the negative value precedes the rule. **Cost:** saving a `SUM` trigger runs a query of up to 5 s.
+**What remains** (`KnownAlertIssuesTest`): a negative value that the query misses, because it fails, or the value arrives in the seconds before the activation or has an older timestamp.
+Waiting after a failed query would keep large sums from firing for a whole window.

@@ -7,7 +7,7 @@ Where the product breaks the stronger statement, that statement stays, and the d
 | --- | --- | --- |
 | 1 | The time bounds hold with a zone killed, but runs measured 5.5 to 23.1 s | The promise stays. The runs are K44 and K45, which repeat as history-3 and history-4. |
 | 2 | Load alone causes no takeover, but one run had 1,200 | The promise stays; the run is K25, which repeats as history-2. A log cluster that cannot carry a load that another can counts as slow, and is left on purpose. |
-| 3 | Notifications arrive at least once, but can be dropped | The promise stays; the bug is K57. |
+| 3 | Notifications arrive at least once, but can be dropped | The promise stays. It was weakened for a while, and has its released wording again. What remains of the bug is K57. |
 | 4 | Rules skip nothing, but may miss events after `abandon` | K15 and K16 are fixed. Rules now miss only events whose loss an operator has accepted. |
 | 5 | Consumers miss events only after `abandon`, but `accept-data-loss` on Kafka left no gap | K7 is fixed: such a partition waits for `abandon`. |
 | 6 | No request waits for a controller, but a partition without a writer does | `architecture.md` described the path of a request, and now says so. The wait is K30. |

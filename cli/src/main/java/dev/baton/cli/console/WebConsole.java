@@ -59,7 +59,8 @@ public final class WebConsole {
   }
 
   private static void addRoutes(HttpRouter http, String pageName) {
-    http.addRoute("GET", "/", _ -> loadResource(pageName));
+    // A browser does not retry a module, so no file may be refused for lack of request memory.
+    http.addNonBlockingRoute("GET", "/", _ -> loadResource(pageName));
     // Query ranges follow the node's clock, because the browser's may be wrong.
     http.addRoute(
         "GET",
@@ -67,14 +68,16 @@ public final class WebConsole {
         _ -> HttpResponse.ofJson(200, Map.of("time_ms", System.currentTimeMillis())));
     String libraryDirectory = findChartLibraryDirectory();
     for (String name : List.of("uPlot.esm.js", "uPlot.min.css")) {
-      http.addRoute("GET", "/console/uplot/" + name, _ -> loadResource(libraryDirectory + name));
+      http.addNonBlockingRoute(
+          "GET", "/console/uplot/" + name, _ -> loadResource(libraryDirectory + name));
     }
-    http.addRoute(
+    http.addNonBlockingRoute(
         "GET",
         "/console/{name}",
         request -> {
           String name = request.pathParameter("name");
-          if (!ASSET_NAME.matcher(name).matches() || WebConsole.class.getResource(name) == null) {
+          if (!ASSET_NAME.matcher(name).matches()
+              || (!RESOURCES.containsKey(name) && WebConsole.class.getResource(name) == null)) {
             throw new BatonException(
                 ErrorCode.NOT_FOUND, "the console has no file \"" + name + "\"");
           }

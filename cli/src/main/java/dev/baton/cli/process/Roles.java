@@ -287,6 +287,7 @@ final class Roles {
             authenticator,
             new JobSettings(topology.webhookAllow()),
             queries.createRuleTrial()::checkRule,
+            queries.createRuleTrial()::hasNegativeValues,
             queries.createRuleTrial()::checkFields));
   }
 

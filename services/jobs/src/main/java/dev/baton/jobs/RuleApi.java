@@ -8,6 +8,7 @@ import dev.baton.jobs.api.RuleChecker;
 import dev.baton.jobs.api.RuleResource;
 import dev.baton.jobs.api.RuleStore;
 import dev.baton.jobs.api.RuleValidator;
+import dev.baton.jobs.api.SignChecker;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.DeletionIndex;
 import dev.baton.jobs.rule.SloSpec;
@@ -33,6 +34,7 @@ public final class RuleApi {
       KeyAuthenticator authenticator,
       JobSettings settings,
       RuleChecker checker,
+      SignChecker signChecker,
       FieldChecker fieldChecker) {
     ParserPool parsers = new ParserPool("rule-parser-");
     RuleValidator validator =
@@ -40,6 +42,7 @@ public final class RuleApi {
             node.cluster().watchFeatures(),
             new AddressGuard(settings.webhookAllow(), InetAddress::getAllByName),
             checker,
+            signChecker,
             parsers);
     DeletionIndex deletions =
         new DeletionIndex(node.cluster().awaitTable(Tables.DELETIONS), _ -> {});

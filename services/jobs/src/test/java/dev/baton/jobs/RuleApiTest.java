@@ -98,6 +98,7 @@ class RuleApiTest {
         new KeyAuthenticator(queryNode),
         new JobSettings(List.of()),
         (_, _, _, _, _, columns) -> checkedColumns.addAll(columns),
+        (_, _, _, _, _, _) -> false,
         (_, _, columns, _) ->
             Json.MAPPER.valueToTree(
                 Map.of(
@@ -366,6 +367,24 @@ class RuleApiTest {
 
     sendRequest("PUT", trigger, TRIGGER, 202);
     sendRequest("DELETE", trigger, "", 202);
+  }
+
+  @Test
+  void readingShowsAChangeThatTheJobsLack() {
+    String trigger = createRule("/1/triggers/api", TRIGGER);
+    waitForField(trigger, "active", "true");
+    metadata
+        .updateEntry(
+            Tables.PLACEMENTS,
+            "1",
+            _ -> new Placement(1, List.of(), List.of(), List.of("stopped-job")))
+        .join();
+    sendRequest("PUT", trigger, TRIGGER.replace("errors", "edited"), 202);
+
+    JsonNode view = sendRequest("GET", trigger, "", 200);
+    assertThat(view.path("name").asText()).isEqualTo("edited");
+    assertThat(view.path("state").asText()).isEqualTo("pending");
+    assertThat(sendRequest("GET", "/1/triggers/api", "", 200)).containsExactly(view);
   }
 
   @Test

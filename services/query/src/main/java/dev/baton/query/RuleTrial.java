@@ -2,6 +2,7 @@ package dev.baton.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.common.BatonException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
@@ -14,11 +15,13 @@ import dev.baton.query.spec.Ranking;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
+import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.FilterOperator;
 import dev.baton.scan.aggregate.DerivedMetricException;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -84,6 +87,45 @@ public final class RuleTrial {
             runner.features());
     return Json.parse(runTrial(environment, check, SEARCH_TIMEOUT_MS), ObjectNode.class)
         .retain("not_found", "warnings");
+  }
+
+  /**
+   * Returns whether one of {@code sums} has a negative operand in the last {@code rangeSeconds},
+   * and false if the query fails.
+   */
+  public boolean hasNegativeValues(
+      Environment environment,
+      String dataset,
+      List<Filter> filters,
+      FilterCombination combination,
+      List<Calculation> sums,
+      int rangeSeconds) {
+    List<Calculation> minimums =
+        IntStream.range(0, sums.size())
+            .mapToObj(index ->
+                new Calculation(
+                    CalculationOperator.MIN,
+                    sums.get(index).column(),
+                    "minimum_" + index,
+                    sums.get(index).filters(),
+                    sums.get(index).filterCombination()))
+            .toList();
+    TimeRange range =
+        TimeRange.resolveFields((long) rangeSeconds, null, null, System.currentTimeMillis());
+    ShardOperation operation =
+        new ShardOperation.Aggregation(
+            new EventScope(dataset, range, filters, combination),
+            new Grouping(minimums, List.of(), 0, false, null),
+            new Ranking(List.of(), List.of(), 1),
+            true);
+    try {
+      JsonNode result =
+          Json.parse(runTrial(environment, operation, SEARCH_TIMEOUT_MS), JsonNode.class);
+      return minimums.stream()
+          .anyMatch(minimum -> result.findPath(minimum.toString()).asDouble() < 0);
+    } catch (BatonException _) {
+      return false;
+    }
   }
 
   private void checkCalculations(

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -35,6 +37,7 @@ import java.util.function.Function;
  * Thread-safe.
  */
 public final class RuleResource {
+  private static final long STORED_RULE_TIMEOUT_MS = 2_000;
 
   private final Class<? extends RuleSpec> specType;
   private final KeyAuthenticator authenticator;
@@ -76,11 +79,11 @@ public final class RuleResource {
   }
 
   private HttpResponse createRule(Environment environment, HttpRequest request) {
+    String dataset = request.pathParameter("dataset");
+    RuleSpec spec = parseSpec(environment, dataset, request);
     Rule rule =
         store.createRule(
-            environment,
-            request.pathParameter("dataset"),
-            parseSpec(environment, request.pathParameter("dataset"), request));
+            environment, dataset, spec, validator.hasNegativeValues(environment, dataset, spec));
     return HttpResponse.ofJson(
         200, addWarnings(environment, rule, describeRule(RuleStatus.createPending(rule))));
   }
@@ -115,29 +118,33 @@ public final class RuleResource {
     RuleStatus status =
         found
             .filter(candidate -> isAddressedBy(candidate.rule(), request))
-            .filter(candidate -> requiresStatus || !isSuperseded(environment, candidate.rule()))
+            .flatMap(candidate ->
+                readStoredRule(environment, candidate.rule()).map(candidate::withStoredRule))
             .orElseGet(() -> RuleStatus.createPending(requireRule(environment, request)));
     return HttpResponse.ofJson(200, addWarnings(environment, status.rule(), describeRule(status)));
   }
 
-  /** Returns false while the controllers are down, so that the rule stays readable. */
-  private boolean isSuperseded(Environment environment, Rule applied) {
-    try {
-      return store.isAvailable()
-          && store
-              .findRule(environment, applied.id())
-              .filter(stored -> stored.revision() == applied.revision())
-              .isEmpty();
-    } catch (UnavailableException _) {
-      return false;
+  /** Returns {@code applied} while the controllers are down, so that the rule stays readable. */
+  private Optional<Rule> readStoredRule(Environment environment, Rule applied) {
+    if (!store.isAvailable()) {
+      return Optional.of(applied);
     }
+    return CompletableFuture.supplyAsync(
+            () -> store.findRule(environment, applied.id()), Thread::startVirtualThread)
+        .orTimeout(STORED_RULE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> Optional.of(applied))
+        .join();
   }
 
   private HttpResponse replaceRule(Environment environment, HttpRequest request) {
     Rule previous = requireRule(environment, request);
+    RuleSpec spec = parseSpec(environment, previous.dataset(), request);
     Rule rule =
         store.replaceRule(
-            environment, previous, parseSpec(environment, previous.dataset(), request));
+            environment,
+            previous,
+            spec,
+            validator.hasNegativeValues(environment, previous.dataset(), spec));
     return HttpResponse.ofJson(
         statusClient.awaitRevision(environment.id(), rule) ? 200 : 202,
         addWarnings(environment, rule, describeDefinition(rule)));
@@ -186,7 +193,8 @@ public final class RuleResource {
     }
     Map<String, JsonNode> reports = fieldReports.readReports(environment, rules);
     return rules.stream()
-        .map(rule -> statuses.getOrDefault(rule.id(), RuleStatus.createPending(rule)))
+        .map(rule ->
+            statuses.getOrDefault(rule.id(), RuleStatus.createPending(rule)).withStoredRule(rule))
         .map(status -> RuleWarnings.addWarnings(describeRule(status), status.rule(), reports))
         .toList();
   }

@@ -80,22 +80,29 @@ public final class RuleStore {
     this.metadata = metadata;
   }
 
-  Rule createRule(Environment environment, String dataset, RuleSpec spec) {
+  Rule createRule(
+      Environment environment, String dataset, RuleSpec spec, boolean hasNegativeValues) {
     try (var _ = groupRequests.admitRequest(environment.id())) {
-      return insertRule(environment, dataset, spec, readPriorDeletionMs(environment, dataset));
+      return insertRule(
+          environment, dataset, spec, readPriorDeletionMs(environment, dataset), hasNegativeValues);
     }
   }
 
   private Rule insertRule(
-      Environment environment, String dataset, RuleSpec spec, @Nullable Long priorDeletionMs) {
+      Environment environment,
+      String dataset,
+      RuleSpec spec,
+      @Nullable Long priorDeletionMs,
+      boolean hasNegativeValues) {
     long firstId = random.nextLong();
     Rule first =
         new Rule(
-            HexFormat.of().toHexDigits(firstId),
-            computeNextRevision(environment, 0, System.currentTimeMillis()),
-            dataset,
-            spec,
-            priorDeletionMs);
+                HexFormat.of().toHexDigits(firstId),
+                computeNextRevision(environment, 0, System.currentTimeMillis()),
+                dataset,
+                spec,
+                priorDeletionMs)
+            .withNegativeValues(hasNegativeValues);
     checkRule(environment, List.of(), first);
     if (tryCreateGroup(environment, first)) {
       return first;
@@ -110,7 +117,9 @@ public final class RuleStore {
                 environment,
                 id,
                 new UpdateOptions(System.currentTimeMillis(), attempt > RuleGroup.GROUP_COUNT),
-                (_, revision) -> new Rule(id, revision, dataset, spec, priorDeletionMs)));
+                (_, revision) ->
+                    new Rule(id, revision, dataset, spec, priorDeletionMs)
+                        .withNegativeValues(hasNegativeValues)));
       } catch (GroupFullException e) {
         if (attempt == maxAttemptCount) {
           throw e;
@@ -119,7 +128,8 @@ public final class RuleStore {
     }
   }
 
-  Rule replaceRule(Environment environment, Rule previous, RuleSpec spec) {
+  Rule replaceRule(
+      Environment environment, Rule previous, RuleSpec spec, boolean hasNegativeValues) {
     String id = previous.id();
     LongFunction<Rule> createRevision =
         revision -> new Rule(id, revision, previous.dataset(), spec, previous.priorDeletionMs());
@@ -139,7 +149,12 @@ public final class RuleStore {
                 if (current.isEmpty()) {
                   throw new ConflictException("rule " + id + " was deleted");
                 }
-                return createRevision.apply(revision);
+                return features.isEnabled(Feature.ALERT_HISTORY)
+                    ? current
+                        .get()
+                        .withRevision(revision, spec)
+                        .withNegativeValues(hasNegativeValues)
+                    : createRevision.apply(revision);
               }));
     }
   }

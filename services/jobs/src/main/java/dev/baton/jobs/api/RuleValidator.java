@@ -5,17 +5,24 @@ import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.jobs.delivery.AddressGuard;
 import dev.baton.jobs.rule.Measurement;
+import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleSpec;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.JobCodec;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.ParserPool;
+import dev.baton.scan.Calculation;
+import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Filter;
 import java.util.List;
 
 /** The checks of a definition that depend on the cluster. Thread-safe and blocking. */
 public record RuleValidator(
-    FeatureGate features, AddressGuard addressGuard, RuleChecker checker, ParserPool parsers) {
+    FeatureGate features,
+    AddressGuard addressGuard,
+    RuleChecker checker,
+    SignChecker signChecker,
+    ParserPool parsers) {
   RuleSpec parseRule(
       Environment environment, String dataset, byte[] json, Class<? extends RuleSpec> type) {
     RuleSpec spec =
@@ -37,6 +44,28 @@ public record RuleValidator(
             });
     validateRule(environment, dataset, spec);
     return spec;
+  }
+
+  /** Returns the value of {@link Rule#hasNegativeValues}. */
+  boolean hasNegativeValues(Environment environment, String dataset, RuleSpec spec) {
+    if (!(spec instanceof TriggerSpec trigger)
+        || spec.disabled()
+        || !features.isEnabled(Feature.ALERT_HISTORY)) {
+      return false;
+    }
+    List<Calculation> sums =
+        trigger.query().calculations().stream()
+            .filter(calculation -> calculation.op() == CalculationOperator.SUM)
+            .toList();
+    Measurement.Selection selection = spec.toMeasurement(dataset).selection();
+    return !sums.isEmpty()
+        && signChecker.hasNegativeValues(
+            environment,
+            dataset,
+            selection.filters(),
+            selection.combination(),
+            sums,
+            spec.listAlerts().getFirst().rangeSeconds());
   }
 
   private void validateRule(Environment environment, String dataset, RuleSpec spec) {

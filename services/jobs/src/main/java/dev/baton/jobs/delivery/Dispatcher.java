@@ -3,6 +3,7 @@ package dev.baton.jobs.delivery;
 import dev.baton.common.Backoff;
 import dev.baton.common.ConflictException;
 import dev.baton.common.EventLoop;
+import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.state.Incident;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,9 @@ public final class Dispatcher {
   /** Applies only to a recipient that its rule no longer has. */
   private static final long MAX_RETRY_SECONDS = Duration.ofDays(1).toSeconds();
 
-  /** For how long a refused notification may delay the later ones of its channel. */
+  /**
+   * For how long a refused notification delays the next of its channel, or a removed recipient's.
+   */
   private static final long MAX_REFUSAL_SECONDS = 300;
 
   /** A request that took this long to fail may still be in transit. */
@@ -130,9 +134,50 @@ public final class Dispatcher {
     queuesByEnvironment.putLast(delivery.notification.incident().source().environment(), queue);
     long startMs = loop.monotonicMs();
     loop.onCompletion(
-        sender.sendNotification(delivery.notification),
+        sender
+            .sendNotification(delivery.notification)
+            .exceptionallyComposeAsync(
+                failure -> checkRefusal(state, delivery.notification, failure), loop),
         _ -> finishAttempt(state, queue, delivery, startMs, null),
         failure -> finishAttempt(state, queue, delivery, startMs, failure));
+  }
+
+  /**
+   * A webhook may refuse one notification, such as a resolution that it does not know, with the
+   * status of a wrong URL or password. That is final only if it accepts the channel's next one and
+   * then refuses this one again. The next one stays in the outbox, so it is also the last to
+   * arrive.
+   */
+  private CompletableFuture<Void> checkRefusal(
+      JobState state, Notification notification, Throwable failure) {
+    Optional<Notification> successor =
+        Futures.unwrapCause(failure) instanceof ConflictException
+                && notification.recipient().type() == Recipient.Protocol.WEBHOOK
+                && state.getNowSecond() - notification.second() > MAX_REFUSAL_SECONDS
+            ? state.rules().outbox().findSuccessor(notification)
+            : Optional.empty();
+    if (successor.isEmpty()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return sender
+        .sendNotification(successor.get())
+        .handle((_, nextFailure) -> nextFailure == null)
+        .thenComposeAsync(
+            isAccepted ->
+                isAccepted
+                    ? sendFinalAttempt(notification)
+                    : CompletableFuture.failedFuture(failure),
+            loop);
+  }
+
+  private CompletableFuture<Void> sendFinalAttempt(Notification notification) {
+    return sender
+        .sendNotification(notification)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                Futures.unwrapCause(failure) instanceof ConflictException refusal
+                    ? new InvalidInputException(refusal.getMessage() + ", but accepts later ones")
+                    : failure));
   }
 
   private void finishAttempt(
@@ -178,11 +223,9 @@ public final class Dispatcher {
       return true;
     }
     long ageSeconds = state.getNowSecond() - notification.second();
-    boolean isRemoved = !state.rules().hasRecipient(notification);
-    return failure instanceof ConflictException
-        ? ageSeconds > MAX_REFUSAL_SECONDS
-            && (isRemoved || state.rules().outbox().isSuperseded(notification))
-        : ageSeconds > MAX_RETRY_SECONDS && isRemoved;
+    return !state.rules().hasRecipient(notification)
+        && ageSeconds
+            > (failure instanceof ConflictException ? MAX_REFUSAL_SECONDS : MAX_RETRY_SECONDS);
   }
 
   private void scheduleRefresh(Notification notification, long dueMs) {

@@ -37,7 +37,8 @@ public final class HttpNotificationSender implements NotificationSender, Service
   static final int REQUEST_TIMEOUT_SECONDS = 10;
 
   /** These concern the URL or its credentials, which the recipient's owner can repair. */
-  private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 404, 405, 407, 421);
+  private static final Set<Integer> REFUSAL_STATUSES =
+      Set.of(301, 307, 308, 401, 403, 404, 405, 407, 410, 421);
 
   private final CloseableHttpClient client;
 

@@ -3,9 +3,11 @@ package dev.baton.jobs.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.Feature;
+import dev.baton.common.Futures;
 import dev.baton.common.RepeatedStep;
 import dev.baton.jobs.state.CountedPrefix;
 import dev.baton.jobs.state.DeferredRange;
+import dev.baton.jobs.state.JobRecord;
 import dev.baton.jobs.state.JobState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,7 +48,7 @@ final class BacklogLimiter {
   }
 
   boolean isExcessive(DeferredRange.Key key) {
-    return excessiveKeys.contains(key);
+    return excessiveKeys.contains(key) || follower.state().progress().refusedKeys().contains(key);
   }
 
   /** Declares that the backlog of {@code key} waits for the log, and not for its rules. */
@@ -81,6 +83,11 @@ final class BacklogLimiter {
         excessiveKeys.add(key);
       }
     }
-    return CompletableFuture.completedFuture(null);
+    // The job state keeps a refusal across a restart or a move of the partition.
+    return Futures.collectAll(
+        excessiveKeys.stream()
+            .filter(key -> state.version() >= 4 && !state.progress().refusedKeys().contains(key))
+            .map(key -> context.appendRecord(new JobRecord.Refusal(key), follower))
+            .toList());
   }
 }

@@ -52,6 +52,9 @@ final class DeferredPool {
   private final Set<DeferredRange.Key> busyKeys = new HashSet<>();
   private final Map<DeferredRange.Key, String> failures = new HashMap<>();
 
+  /** By environment ID, since when this node has had ranges of it without a break. */
+  private final Map<Integer, Long> startTimesMs = new HashMap<>();
+
   /** The environments that have ranges, the least recently served first. */
   private final Set<Integer> environmentIds = new LinkedHashSet<>();
 
@@ -71,6 +74,8 @@ final class DeferredPool {
     environmentIds.addAll(rangesByEnvironmentId.keySet());
     failures.keySet().removeIf(key -> !environmentIds.contains(key.environmentId()));
     slowEnvironmentIds.retainAll(environmentIds);
+    startTimesMs.keySet().retainAll(environmentIds);
+    environmentIds.forEach(id -> startTimesMs.putIfAbsent(id, context.loop().monotonicMs()));
     cancelObsoleteWorkers();
     for (int id : List.copyOf(environmentIds)) {
       if (!idleLoops.isEmpty()
@@ -107,10 +112,19 @@ final class DeferredPool {
                     follower.state().rules().getEnvironmentName(range.key().environmentId()),
                     getLagMs(range) / 1000,
                     range.key().partition(),
-                    failures.getOrDefault(range.key(), "they cost too much for its traffic"),
+                    failures.getOrDefault(range.key(), describeCause(range.key())),
                     limiter.isExcessive(range.key())
                         ? "; its events are refused until they catch up, or until it deletes those rules"
                         : ""));
+  }
+
+  /** After an outage, one slow batch defers a backlog that the rules did not cause. */
+  private String describeCause(DeferredRange.Key key) {
+    long nowMs = context.loop().monotonicMs();
+    return limiter.isExcessive(key)
+            || nowMs - startTimesMs.getOrDefault(key.environmentId(), nowMs) > MAX_NORMAL_LAG_MS
+        ? "they cost too much for its traffic"
+        : "they are catching up after an outage of the jobs";
   }
 
   private long getLagMs(DeferredRange range) {

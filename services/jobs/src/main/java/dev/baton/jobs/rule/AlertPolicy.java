@@ -23,6 +23,10 @@ public record AlertPolicy(
     return condition.findViolation(empty, GroupKeys.UNGROUPED, empty, false).isPresent();
   }
 
+  AlertPolicy withCondition(Condition next) {
+    return new AlertPolicy(description, rangeSeconds, frequencySeconds, recipients, next);
+  }
+
   /** Decides one evaluation. */
   @FunctionalInterface
   public interface Condition {

@@ -18,7 +18,11 @@ final class TriggerCondition implements AlertPolicy.Condition {
   private final List<Calculation> calculations;
   private final Formula.@Nullable Evaluator formula;
 
-  TriggerCondition(TriggerSpec trigger) {
+  /** See {@link Rule#hasNegativeValues}. */
+  private final boolean hasNegativeValues;
+
+  TriggerCondition(TriggerSpec trigger, boolean hasNegativeValues) {
+    this.hasNegativeValues = hasNegativeValues;
     this.trigger = trigger;
     calculations = trigger.query().calculations();
     List<Formula> formulas = trigger.query().formulas();
@@ -98,16 +102,15 @@ final class TriggerCondition implements AlertPolicy.Condition {
    * Returns the values, up to the magnitude {@code limit}, to which more events could change {@code
    * value}. They could move an average or a percentile in either direction.
    */
-  private static @Nullable Interval computeBounds(
+  private @Nullable Interval computeBounds(
       Calculation calculation, @Nullable Number value, double limit) {
     if (value == null) {
       return null;
     }
     return switch (calculation.op()) {
       case COUNT, COUNT_DISTINCT, MAX -> new Interval(value, Math.max(value.doubleValue(), limit));
-      // A sum that is not negative is assumed to have no negative values.
       case SUM ->
-          value.doubleValue() < 0
+          hasNegativeValues || value.doubleValue() < 0
               ? null
               : new Interval(value, Math.max(value.doubleValue(), limit));
       case MIN -> new Interval(Math.min(value.doubleValue(), -limit), value);

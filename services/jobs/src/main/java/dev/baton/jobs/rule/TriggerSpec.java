@@ -165,7 +165,7 @@ public record TriggerSpec(
             query.timeRange(),
             frequency,
             disabled ? List.of() : recipients,
-            new TriggerCondition(this)));
+            new TriggerCondition(this, false)));
   }
 
   /** Returns whether the result of {@code op} starts at 0 and grows with the events. */

@@ -32,7 +32,7 @@ record AlertHistory(
   AlertPolicy selectPolicy(long second, AlertPolicy current) {
     for (Predecessor predecessor : predecessors) {
       if (second <= predecessor.endSecond()) {
-        return predecessor.rule().spec().listAlerts().get(predecessor.alertIndex());
+        return predecessor.rule().listAlerts().get(predecessor.alertIndex());
       }
     }
     return current;

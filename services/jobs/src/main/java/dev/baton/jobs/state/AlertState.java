@@ -4,10 +4,12 @@ import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.Subtotal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +32,11 @@ final class AlertState {
       @Nullable Incident incident,
       @Nullable LateWindow lateWindow,
       @Nullable List<Incident> groupIncidents,
-      @Nullable AlertHistory history) {
+      @Nullable AlertHistory history,
+      @Nullable FirstWindow firstWindow,
+      @Nullable List<Rule.DisabledRange> disabledRanges) {
     static Snapshot createEmpty(long nowSecond) {
-      return new Snapshot(new byte[0], nowSecond, null, null, null, null);
+      return new Snapshot(new byte[0], nowSecond, null, null, null, null, null, null);
     }
   }
 
@@ -45,6 +49,13 @@ final class AlertState {
    */
   record LateWindow(byte[] window, long endSecond) {}
 
+  /**
+   * The first range that a new alert has all events of. It starts at the activation, so it is none
+   * of the scheduled ranges, the first whole one of which may start a whole {@code frequency}
+   * later. Its events are in the one bucket of second 0. Needs version 4.
+   */
+  record FirstWindow(byte[] window, long endSecond) {}
+
   private final AlertPolicy policy;
   private final Window window;
   private final Outbox outbox;
@@ -52,6 +63,12 @@ final class AlertState {
   private final int maxDelaySeconds;
   private final long lateEndSecond;
   private @Nullable Window lateWindow;
+  private @Nullable Window firstWindow;
+  private long firstEndSecond;
+
+  /** Only those that end after {@link #evaluatedSecond}. Needs version 4. */
+  private List<Rule.DisabledRange> disabledRanges;
+
   private long evaluatedSecond;
   private AlertHistory history;
 
@@ -68,6 +85,12 @@ final class AlertState {
             : new Window(
                 measurement, policy.rangeSeconds(), policy.frequencySeconds(), late.window());
     lateEndSecond = late == null ? 0 : late.endSecond();
+    FirstWindow first = snapshot.firstWindow();
+    if (first != null) {
+      firstWindow = new Window(measurement, 1, 1, first.window());
+      firstEndSecond = first.endSecond();
+    }
+    disabledRanges = Objects.requireNonNullElse(snapshot.disabledRanges(), List.of());
     maxDelaySeconds =
         measurement.hasSketch()
             ? Math.min(MAX_DELAY_SECONDS, MAX_DELAYED_SKETCH_COUNT * window.bucketSeconds())
@@ -98,7 +121,51 @@ final class AlertState {
         ungrouped,
         late,
         ungrouped == null && isFiring() ? List.copyOf(incidentsByGroupKey.values()) : null,
-        nextHistory.equals(AlertHistory.EMPTY) ? null : nextHistory);
+        nextHistory.equals(AlertHistory.EMPTY) ? null : nextHistory,
+        firstWindow == null ? null : new FirstWindow(firstWindow.toBytes(), firstEndSecond),
+        disabledRanges.isEmpty() ? null : disabledRanges);
+  }
+
+  /** Ranges that a {@code frequency} leaves gaps between do not cover every event anyway. */
+  void startFirstWindow(Measurement measurement, long activeSecond) {
+    if (policy.condition().needsWholeWindow()
+        && policy.frequencySeconds() <= policy.rangeSeconds()) {
+      firstWindow = new Window(measurement, 1, 1, new byte[0]);
+      firstEndSecond = activeSecond + policy.rangeSeconds();
+    }
+  }
+
+  void discardFirstWindow() {
+    firstWindow = null;
+  }
+
+  @Nullable Window firstWindow() {
+    return firstWindow;
+  }
+
+  long firstEndSecond() {
+    return firstEndSecond;
+  }
+
+  List<Rule.DisabledRange> disabledRanges() {
+    return disabledRanges;
+  }
+
+  void addDisabledRanges(List<Rule.DisabledRange> ranges) {
+    disabledRanges =
+        Stream.concat(disabledRanges.stream(), ranges.stream())
+            .filter(range -> range.endMs() > Math.max(range.startMs(), evaluatedSecond * 1000))
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * Returns the groups of the ranges that end after {@link #evaluatedSecond}, up to {@code
+   * endSecond}.
+   */
+  Set<String> collectKeysBefore(long endSecond) {
+    return Set.copyOf(
+        window.sumExpiredBuckets(evaluatedSecond, endSecond + policy.rangeSeconds()).listKeys());
   }
 
   AlertPolicy policy() {
@@ -119,6 +186,7 @@ final class AlertState {
 
   void recordRestart(long second) {
     history = history.withRestart(second);
+    firstWindow = null;
   }
 
   Window window() {
@@ -166,6 +234,11 @@ final class AlertState {
     if (lateWindow != null) {
       lateWindow.addSubtotal(second, subtotal, minEndSecond).ifPresent(this::advanceTo);
     }
+    if (firstWindow != null
+        && second < firstEndSecond
+        && second >= firstEndSecond - policy.rangeSeconds()) {
+      var _ = firstWindow.addSubtotal(0, subtotal, 1);
+    }
   }
 
   void advanceTo(long second) {
@@ -173,6 +246,12 @@ final class AlertState {
     history = history.advanceTo(evaluatedSecond);
     if (evaluatedSecond >= lateEndSecond) {
       lateWindow = null;
+    }
+    if (evaluatedSecond >= firstEndSecond) {
+      firstWindow = null;
+    }
+    if (!disabledRanges.isEmpty()) {
+      addDisabledRanges(List.of());
     }
   }
 
@@ -185,6 +264,7 @@ final class AlertState {
   /** Frees the windows, and skips every evaluation that would need their events. */
   void suspendEvaluation(long nowSecond) {
     lateWindow = null;
+    firstWindow = null;
     advanceTo(window.discardAll(nowSecond));
   }
 
@@ -193,7 +273,9 @@ final class AlertState {
   }
 
   long estimateWindowBytes() {
-    return window.estimateBytes() + (lateWindow == null ? 0 : lateWindow.estimateBytes());
+    return window.estimateBytes()
+        + (lateWindow == null ? 0 : lateWindow.estimateBytes())
+        + (firstWindow == null ? 0 : firstWindow.estimateBytes());
   }
 
   void openIncident(Incident.Source source, Number value, long second) {

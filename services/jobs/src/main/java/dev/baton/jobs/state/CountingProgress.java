@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -29,6 +31,7 @@ public final class CountingProgress {
 
   private final Map<Integer, CountedPrefix> prefixes;
   private final Map<DeferredRange.Key, Deque<DeferredRange>> rangesByKey = new LinkedHashMap<>();
+  private final Set<DeferredRange.Key> refusedKeys = new LinkedHashSet<>();
   private final Listener listener;
 
   CountingProgress(
@@ -68,6 +71,17 @@ public final class CountingProgress {
   public Collection<DeferredRange> getRanges(DeferredRange.Key key) {
     Deque<DeferredRange> ranges = rangesByKey.get(key);
     return ranges == null ? List.of() : Collections.unmodifiableCollection(ranges);
+  }
+
+  /** Returns a view of the keys of a {@link JobRecord.Refusal} that still have a range. */
+  public Set<DeferredRange.Key> refusedKeys() {
+    return Collections.unmodifiableSet(refusedKeys);
+  }
+
+  void addRefusal(DeferredRange.Key key) {
+    if (rangesByKey.containsKey(key)) {
+      refusedKeys.add(key);
+    }
   }
 
   List<DeferredRange> listAllRanges() {
@@ -152,6 +166,7 @@ public final class CountingProgress {
     }
     if (ranges.isEmpty()) {
       rangesByKey.remove(key);
+      refusedKeys.remove(key);
     }
     return true;
   }

@@ -127,7 +127,10 @@ final class EnvironmentState {
             rule,
             RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), List.of()),
             nowSecond);
-      } else if (current.rule().revision() != rule.revision() && current.pendingEdit() == null) {
+      } else if (current.pendingEdit() != null) {
+        current.recordDisabledRanges(rule, nowSecond);
+      } else if (current.rule().revision() != rule.revision()) {
+        current.recordDisabledRanges(rule, nowSecond);
         RuleMigration migration = new RuleMigration(current, rule, stateVersion, nowSecond);
         if (migration.mustWait()) {
           current.postponeEdit(migration.getEditSecond(), nowSecond);
@@ -215,8 +218,13 @@ final class EnvironmentState {
     }
   }
 
-  void activateRules(Watermark covered, long nowSecond) {
-    rules.values().forEach(rule -> rule.activateIfCovered(covered, nowSecond));
+  void activateRules(Watermark covered, int stateVersion, long nowSecond) {
+    for (RuleState rule : rules.values()) {
+      if (!rule.isActive()) {
+        index.updateRule(
+            rule, nowSecond, _ -> rule.activateIfCovered(covered, stateVersion, nowSecond));
+      }
+    }
   }
 
   /** Returns an evaluator for each rule that is due up to {@code coveredSecond}. */
@@ -246,6 +254,12 @@ final class EnvironmentState {
       LongSupplier nextMeasurementNumber,
       int stateVersion,
       long nowSecond) {
+    if (stateVersion >= 4) {
+      outbox.redirectNotifications(
+          name,
+          rule.id(),
+          rule.spec().listAlerts().stream().flatMap(alert -> alert.recipients().stream()).toList());
+    }
     RuleMigration migration =
         new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);
     putRule(

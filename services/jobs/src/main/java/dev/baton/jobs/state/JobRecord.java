@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = JobRecord.Deletions.class, name = "deletions"),
   @JsonSubTypes.Type(value = JobRecord.Partitions.class, name = "partitions"),
   @JsonSubTypes.Type(value = JobRecord.Gap.class, name = "gap"),
-  @JsonSubTypes.Type(value = JobRecord.Loss.class, name = "loss")
+  @JsonSubTypes.Type(value = JobRecord.Loss.class, name = "loss"),
+  @JsonSubTypes.Type(value = JobRecord.Refusal.class, name = "refusal")
 })
 public sealed interface JobRecord {
   /**
@@ -135,4 +136,10 @@ public sealed interface JobRecord {
    * counts, and only before any rule. Needs version 4.
    */
   record Loss(long timeMs, List<Notification> resolutions) implements JobRecord {}
+
+  /**
+   * Declares that the events of {@code key} are refused until it has no deferred range. Needs
+   * version 4.
+   */
+  record Refusal(DeferredRange.Key key) implements JobRecord {}
 }

@@ -39,6 +39,7 @@ public final class JobState {
    * An immutable copy of the state. Version 1 has none of the nullable fields.
    *
    * @param lossTimeMs when the state restarted empty, because no copy of it survived
+   * @param deliverySeconds by environment name, when its backlog of notifications last advanced
    */
   public record Snapshot(
       Watermark horizon,
@@ -49,14 +50,37 @@ public final class JobState {
       @Nullable List<DeferredRange> deferredRanges,
       @Nullable List<JobRecord.Partitions> widenedEnvironments,
       WriterClocks.@Nullable Snapshot writerClocks,
-      @Nullable Long lossTimeMs) {
+      @Nullable Long lossTimeMs,
+      @Nullable Map<String, Long> deliverySeconds,
+      @Nullable List<DeferredRange.Key> refusedKeys) {
     public static final Snapshot EMPTY =
-        new Snapshot(Watermark.START, Map.of(), List.of(), List.of(), null, null, null, null, null);
+        new Snapshot(
+            Watermark.START,
+            Map.of(),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
 
     /** Returns an empty state, in which earlier rules get a gap. Needs version 4. */
     public static Snapshot createAfterLoss(long lossTimeMs, List<Notification> outbox) {
       return new Snapshot(
-          Watermark.START, Map.of(), List.of(), outbox, 4, null, null, null, lossTimeMs);
+          Watermark.START,
+          Map.of(),
+          List.of(),
+          outbox,
+          4,
+          null,
+          null,
+          null,
+          lossTimeMs,
+          null,
+          null);
     }
   }
 
@@ -89,6 +113,9 @@ public final class JobState {
             snapshot.prefixes(),
             Objects.requireNonNullElse(snapshot.deferredRanges(), List.of()),
             this::addResults);
+    if (snapshot.refusedKeys() != null) {
+      snapshot.refusedKeys().forEach(progress::addRefusal);
+    }
   }
 
   /** Returns the latest version that {@code features} permits. */
@@ -114,7 +141,9 @@ public final class JobState {
         isUpgraded() ? progress.listAllRanges() : null,
         widenedEnvironments.isEmpty() ? null : List.copyOf(widenedEnvironments.values()),
         version >= 4 ? writerClocks.toSnapshot() : null,
-        lossTimeMs);
+        lossTimeMs,
+        version >= 4 ? rules.outbox().collectProgressSeconds() : null,
+        progress.refusedKeys().isEmpty() ? null : List.copyOf(progress.refusedKeys()));
   }
 
   /** Applies the next record, which the log's writer stamped with {@code appendTimeMs}. */
@@ -133,6 +162,7 @@ public final class JobState {
       case JobRecord.Deletions logged ->
           rules.applyDeletions(logged.deletions(), resolvesDeletedRules(), getNowSecond());
       case JobRecord.Gap gap -> applyGap(gap);
+      case JobRecord.Refusal refusal -> progress.addRefusal(refusal.key());
       case JobRecord.Loss loss -> applyLoss(loss);
       case JobRecord.Partitions added -> addPartitions(added);
       case JobRecord.Snapshot _, JobRecord.Fragment _ -> {}
@@ -199,7 +229,12 @@ public final class JobState {
     RuleState rule = environment == null ? null : environment.findRule(ruleId);
     return environment == null || rule == null
         ? Optional.empty()
-        : Optional.of(rule.getStatus(getCoveredHorizon(environmentId), version, getNowSecond()));
+        : Optional.of(
+            rule.getStatus(
+                getCoveredHorizon(environmentId),
+                rules.awaitsDeliveries(environment.name()),
+                version,
+                getNowSecond()));
   }
 
   /**
@@ -215,7 +250,7 @@ public final class JobState {
     changedIds.clear();
     Map<Integer, List<RuleEvaluator>> evaluatorsById = new LinkedHashMap<>();
     for (int id : queue.listDueEnvironments(isOwner, progress::getCoveredSecond)) {
-      if (!isBusy.test(id)) {
+      if (!isBusy.test(id) && !rules.awaitsDeliveries(getEnvironment(id).name())) {
         List<RuleEvaluator> evaluators =
             getEnvironment(id)
                 .createEvaluators(version, getCoveredHorizon(id).timeMs() / 1000, getNowSecond());
@@ -245,12 +280,14 @@ public final class JobState {
         Math.max(
             timeMs,
             Math.max(tick.extrapolatedTimeMs(), Math.min(tick.wallClockMs(), appendTimeMs)));
+    rules.outbox().advanceTime(getNowSecond());
     long jumpSeconds =
         version < 4
             ? 0
             : writerClocks.measureJumpMs(tick, appendTimeMs, previousTimeMs, timeMs) / 1000;
     if (jumpSeconds > WriterClocks.TOLERANCE_SECONDS) {
-      rules.recordJump(jumpSeconds, getNowSecond() + WriterClocks.TOLERANCE_SECONDS);
+      rules.recordJump(
+          jumpSeconds, getNowSecond() + WriterClocks.TOLERANCE_SECONDS, getNowSecond());
     }
     tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {

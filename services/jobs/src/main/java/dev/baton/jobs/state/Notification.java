@@ -1,8 +1,10 @@
 package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.Recipient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -47,5 +49,27 @@ public record Notification(Incident incident, int recipientIndex, Status status,
 
   public Recipient recipient() {
     return incident.recipients().get(recipientIndex);
+  }
+
+  /** Returns this notification for the URL that its recipient has in {@code recipients}, if any. */
+  Notification redirectTo(List<Recipient> recipients) {
+    Optional<Recipient> equivalent =
+        recipients.stream().filter(recipient()::isEquivalentTo).findFirst();
+    if (equivalent.isEmpty() || recipients.contains(recipient())) {
+      return this;
+    }
+    List<Recipient> next = new ArrayList<>(incident.recipients());
+    next.set(recipientIndex, equivalent.get());
+    return new Notification(
+        new Incident(
+            incident.source(),
+            incident.condition(),
+            incident.value(),
+            incident.startSecond(),
+            next,
+            incident.additionRevisions()),
+        recipientIndex,
+        status,
+        second);
   }
 }

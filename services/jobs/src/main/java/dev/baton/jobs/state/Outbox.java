@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,6 +25,9 @@ public final class Outbox {
   /** Beyond this, an environment loses notifications; see {@link #trimBacklog}. */
   private static final long MAX_ENVIRONMENT_BYTES = 32 << 20;
 
+  /** From this size, evaluations may wait. The rest is for the resolutions that edits cause. */
+  private static final long FULL_ENVIRONMENT_BYTES = 24 << 20;
+
   /** One environment's notifications, oldest first. */
   private static final class Backlog {
     final SequencedMap<Long, Entry> entriesByNumber = new LinkedHashMap<>();
@@ -36,7 +40,17 @@ public final class Outbox {
 
     long byteCount;
     long version;
+
+    /** When this backlog began, or its oldest notification was last finished. */
+    long progressSecond;
+
+    Backlog(long nowSecond) {
+      progressSecond = nowSecond;
+    }
   }
+
+  /** The oldest notification of a full backlog, which has been that for {@code stalledSeconds}. */
+  record FullBacklog(Notification oldest, long stalledSeconds) {}
 
   private record Entry(
       long number, String channel, String id, Notification notification, Backlog backlog) {}
@@ -46,6 +60,7 @@ public final class Outbox {
   private final Consumer<Notification> onDropped;
   private long changeCount;
   private long byteCount;
+  private long nowSecond;
 
   private boolean hasTypedChannels;
 
@@ -64,6 +79,54 @@ public final class Outbox {
     addNotifications(notifications);
   }
 
+  void advanceTime(long second) {
+    nowSecond = second;
+  }
+
+  /** Returns, by environment, what {@link #findFullBacklog} needs beyond the notifications. */
+  Map<String, Long> collectProgressSeconds() {
+    Map<String, Long> seconds = new TreeMap<>();
+    backlogsByEnvironment.forEach((name, backlog) -> seconds.put(name, backlog.progressSecond));
+    return seconds;
+  }
+
+  void restoreProgressSeconds(Map<String, Long> seconds) {
+    backlogsByEnvironment.forEach(
+        (name, backlog) -> backlog.progressSecond = seconds.getOrDefault(name, nowSecond));
+  }
+
+  Optional<FullBacklog> findFullBacklog(String environment) {
+    return Optional.ofNullable(backlogsByEnvironment.get(environment))
+        .filter(backlog -> backlog.byteCount >= FULL_ENVIRONMENT_BYTES)
+        .map(backlog ->
+            new FullBacklog(
+                backlog.entriesByNumber.sequencedValues().getFirst().notification(),
+                nowSecond - backlog.progressSecond));
+  }
+
+  /**
+   * Sends the undelivered notifications of a rule to the equivalent ones of {@code recipients},
+   * whose URLs may have another password or scheme. Needs version 4.
+   */
+  void redirectNotifications(String environment, String ruleId, List<Recipient> recipients) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    if (backlog == null) {
+      return;
+    }
+    List<Notification> previous = listNotifications(environment);
+    List<Notification> next =
+        previous.stream()
+            .map(notification ->
+                notification.incident().source().ruleId().equals(ruleId)
+                    ? notification.redirectTo(recipients)
+                    : notification)
+            .toList();
+    if (!next.equals(previous)) {
+      List.copyOf(backlog.entriesByNumber.values()).forEach(this::removeEntry);
+      addNotifications(next);
+    }
+  }
+
   /** Returns the key of {@code notification} in {@link JobRecord.Deliveries}. */
   public String getChannel(Notification notification) {
     return hasTypedChannels ? notification.channel() : notification.formatUntypedChannel();
@@ -73,7 +136,7 @@ public final class Outbox {
     for (Notification notification : notifications) {
       Backlog backlog =
           backlogsByEnvironment.computeIfAbsent(
-              notification.incident().source().environment(), _ -> new Backlog());
+              notification.incident().source().environment(), _ -> new Backlog(nowSecond));
       Entry entry =
           new Entry(
               ++changeCount, getChannel(notification), notification.id(), notification, backlog);
@@ -133,7 +196,12 @@ public final class Outbox {
     Deque<Entry> queue = channels.get(channel);
     List<Entry> entries =
         queue == null ? List.of() : queue.stream().filter(entry -> entry.id().equals(id)).toList();
-    entries.forEach(this::removeEntry);
+    for (Entry entry : entries) {
+      if (entry.backlog().entriesByNumber.sequencedKeySet().getFirst() == entry.number()) {
+        entry.backlog().progressSecond = nowSecond;
+      }
+      removeEntry(entry);
+    }
     return entries.stream().map(Entry::notification).toList();
   }
 
@@ -156,6 +224,16 @@ public final class Outbox {
   public boolean isSuperseded(Notification notification) {
     Deque<Entry> queue = channels.get(getChannel(notification));
     return queue != null && !queue.getLast().id().equals(notification.id());
+  }
+
+  /** Returns the notification that follows {@code notification}, if that is next in its channel. */
+  public Optional<Notification> findSuccessor(Notification notification) {
+    return isNext(notification)
+        ? requireNonNull(channels.get(getChannel(notification))).stream()
+            .filter(entry -> !entry.id().equals(notification.id()))
+            .map(Entry::notification)
+            .findFirst()
+        : Optional.empty();
   }
 
   /** Returns whether {@code notification} is the oldest of its channel. */

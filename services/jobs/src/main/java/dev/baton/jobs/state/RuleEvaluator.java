@@ -2,6 +2,7 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.PartialAggregate;
+import dev.baton.jobs.rule.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -91,10 +92,13 @@ public final class RuleEvaluator {
     final AlertHistory history;
     final Window window;
     final @Nullable Window lateWindow;
+    final long firstEndSecond;
+    final List<Rule.DisabledRange> disabledRanges;
     final long skippedSecond;
     final Set<String> firingKeys;
     final Set<String> knownKeys;
     long knownKeyBytes;
+    @Nullable Window firstWindow;
 
     /** Those firing groups whose incidents began before the window did. */
     final Set<String> inheritedKeys = new HashSet<>();
@@ -107,6 +111,9 @@ public final class RuleEvaluator {
       knownKeyBytes = knownKeys.stream().mapToLong(AlertHistory::estimateKeyBytes).sum();
       window = alert.window();
       lateWindow = alert.lateWindow();
+      firstWindow = alert.firstWindow();
+      firstEndSecond = alert.firstEndSecond();
+      disabledRanges = alert.disabledRanges();
       skippedSecond = alert.evaluatedSecond();
       firingKeys = new TreeSet<>(alert.incidentsByGroupKey().keySet());
       alert
@@ -120,6 +127,15 @@ public final class RuleEvaluator {
 
     void evaluateSecond(long second) {
       if (second <= skippedSecond) {
+        return;
+      }
+      if (firstWindow != null && second >= firstEndSecond) {
+        evaluateFirstWindow(firstWindow.sumRange(1));
+        firstWindow = null;
+      }
+      if (wasDisabled(second)) {
+        List.copyOf(firingKeys)
+            .forEach(key -> addTransition(new Evaluation.Transition(index, key, second, null)));
         return;
       }
       PartialAggregate sum = window.sumRange(second);
@@ -161,6 +177,32 @@ public final class RuleEvaluator {
                         != isFiring
                     && permitsTransition(second, policy, lateSum, key)))) {
           addTransition(new Evaluation.Transition(index, key, second, violation.orElse(null)));
+        }
+      }
+    }
+
+    boolean wasDisabled(long second) {
+      return disabledRanges.stream().anyMatch(range -> range.containsSecond(second));
+    }
+
+    /** It only fires, because the scheduled evaluation that follows decides the present state. */
+    void evaluateFirstWindow(PartialAggregate sum) {
+      long startSecond = firstEndSecond - currentPolicy.rangeSeconds();
+      // An edit moves the evaluated second up to its own time.
+      long second = Math.max(firstEndSecond, Math.max(skippedSecond, evaluatedSecond) + 1);
+      if (wasDisabled(firstEndSecond)
+          || startSecond <= gapSecond
+          || (history.misplacedSecond() != null && startSecond <= history.misplacedSecond())) {
+        return;
+      }
+      AlertPolicy policy = history.selectPolicy(firstEndSecond, currentPolicy);
+      for (String key : sum.listKeys()) {
+        if (!firingKeys.contains(key) && sum.isComplete(key) && sum.findValueProblem(key) == null) {
+          policy
+              .condition()
+              .findViolation(sum, key, sum, false)
+              .ifPresent(
+                  value -> addTransition(new Evaluation.Transition(index, key, second, value)));
         }
       }
     }

@@ -217,7 +217,12 @@ final class RuleMigration {
       }
     }
     if (predecessor == null) {
-      return new AlertState.Snapshot(window, nowSecond, null, lateWindow, null, null);
+      return new AlertState.Snapshot(window, nowSecond, null, lateWindow, null, null, null, null);
+    }
+    if (!keepsCounts
+        || next.spec().disabled()
+        || policy.rangeSeconds() != predecessor.policy().rangeSeconds()) {
+      predecessor.discardFirstWindow();
     }
     if (keepsHistory) {
       predecessor.replaceRecipients(policy.recipients(), nowSecond, next.revision());

@@ -37,6 +37,12 @@ public final class RuleSet {
   /** Exceeds the delay after which a resolution is repeated. */
   private static final int RECENT_DELETION_SECONDS = 600;
 
+  /** For how long one recipient that fails may delay the evaluations of its environment. */
+  private static final int MAX_STALLED_SECONDS = 3_600;
+
+  /** The same for a recipient that its rule no longer has. */
+  private static final int MAX_REMOVED_STALLED_SECONDS = 60;
+
   private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
   private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
   private final RuleIndex index = new RuleIndex();
@@ -70,7 +76,9 @@ public final class RuleSet {
     if (stateVersion >= 4) {
       outbox.enableTypedChannels();
     }
+    outbox.advanceTime(snapshot.horizon().timeMs() / 1000);
     outbox.addNotifications(snapshot.outbox());
+    outbox.restoreProgressSeconds(Objects.requireNonNullElse(snapshot.deliverySeconds(), Map.of()));
     for (EnvironmentState.Snapshot environment : snapshot.environments()) {
       getOrCreateEnvironment(environment.groups().getFirst())
           .restoreSnapshot(environment, snapshot.horizon().timeMs() / 1000);
@@ -165,6 +173,22 @@ public final class RuleSet {
         .anyMatch(alert -> alert.policy().recipients().contains(notification.recipient()));
   }
 
+  /**
+   * Returns whether the evaluations of an environment wait for space in the outbox. Without a
+   * timeout, one dead recipient would suppress the alerts of all others.
+   */
+  boolean awaitsDeliveries(String environmentName) {
+    return stateVersion >= 4
+        && outbox
+            .findFullBacklog(environmentName)
+            .filter(backlog ->
+                backlog.stalledSeconds()
+                    < (hasRecipient(backlog.oldest())
+                        ? MAX_STALLED_SECONDS
+                        : MAX_REMOVED_STALLED_SECONDS))
+            .isPresent();
+  }
+
   /** Returns the number of the latest measurement. */
   long version() {
     return version;
@@ -206,7 +230,7 @@ public final class RuleSet {
       if (environment == null) {
         return true;
       }
-      environment.activateRules(getCoveredHorizon.apply(id), nowSecond);
+      environment.activateRules(getCoveredHorizon.apply(id), stateVersion, nowSecond);
       onRulesChanged.accept(id);
       return !environment.hasInactiveRule();
     });
@@ -276,15 +300,26 @@ public final class RuleSet {
     }
   }
 
-  void recordJump(long jumpSeconds, long endSecond) {
-    index.rulesByNumber().values().forEach(rule -> rule.recordJump(jumpSeconds, endSecond));
+  void recordJump(long jumpSeconds, long endSecond, long nowSecond) {
+    index
+        .rulesByNumber()
+        .values()
+        .forEach(rule ->
+            index.updateRule(rule, nowSecond, _ -> rule.recordJump(jumpSeconds, endSecond)));
   }
 
   void applyEvaluation(Evaluation evaluation, long nowSecond) {
     RuleState rule = index.rulesByNumber().get(evaluation.measurementNumber());
     if (rule != null && rule.rule().revision() == evaluation.revision()) {
       index.updateRule(
-          rule, nowSecond, _ -> rule.applyEvaluation(evaluation, stateVersion, nowSecond));
+          rule,
+          nowSecond,
+          _ ->
+              rule.applyEvaluation(
+                  evaluation,
+                  () -> awaitsDeliveries(rule.environmentName()),
+                  stateVersion,
+                  nowSecond));
     }
   }
 

@@ -10,10 +10,12 @@ import dev.baton.jobs.rule.Subtotal;
 import dev.baton.scan.Warning;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,7 @@ final class RuleState {
         rule.spec() instanceof SloSpec slo
             ? new Window(measurement, slo.periodSeconds(), 1, snapshot.period())
             : null;
-    for (AlertPolicy policy : rule.spec().listAlerts()) {
+    for (AlertPolicy policy : rule.listAlerts()) {
       alerts.add(
           new AlertState(
               policy,
@@ -284,9 +286,25 @@ final class RuleState {
     }
   }
 
-  void activateIfCovered(Watermark covered, long nowSecond) {
+  /** Makes overdue evaluations respect the times since this revision when it was disabled. */
+  void recordDisabledRanges(Rule next, long nowSecond) {
+    List<Rule.DisabledRange> ranges =
+        next.listDisabledRanges().stream()
+            .filter(range -> range.endMs() > rule.revision())
+            .map(range ->
+                new Rule.DisabledRange(
+                    Math.max(range.startMs(), rule.revision()),
+                    Math.min(range.endMs(), nowSecond * 1000)))
+            .toList();
+    alerts.forEach(alert -> alert.addDisabledRanges(ranges));
+  }
+
+  void activateIfCovered(Watermark covered, int stateVersion, long nowSecond) {
     if (!isActive() && covered.ruleSetVersion() >= measurementNumber) {
       activeSecond = nowSecond;
+      if (stateVersion >= 4) {
+        alerts.forEach(alert -> alert.startFirstWindow(measurement, nowSecond));
+      }
     }
   }
 
@@ -310,7 +328,9 @@ final class RuleState {
     return second;
   }
 
-  void applyEvaluation(Evaluation evaluation, int stateVersion, long nowSecond) {
+  /** Once {@code awaitsDeliveries} is true, the seconds of the remaining transitions stay due. */
+  void applyEvaluation(
+      Evaluation evaluation, BooleanSupplier awaitsDeliveries, int stateVersion, long nowSecond) {
     long expiredSecond = alerts.getFirst().getExpiredSecond(stateVersion, nowSecond);
     if (stateVersion >= 4 && getDueSecond() <= expiredSecond) {
       recordSkippedEvaluations(expiredSecond);
@@ -318,12 +338,17 @@ final class RuleState {
     if (evaluation.evaluatedSecond() > getEvaluatedSecond()) {
       problem = evaluation.problem();
     }
+    long[] endSeconds = new long[alerts.size()];
+    Arrays.fill(endSeconds, evaluation.evaluatedSecond());
     for (Evaluation.Transition transition : evaluation.transitions()) {
       AlertState alert = alerts.get(transition.alertIndex());
       if (transition.second() <= alert.evaluatedSecond()) {
         continue;
       }
-      if (transition.value() == null) {
+      if (awaitsDeliveries.getAsBoolean()) {
+        endSeconds[transition.alertIndex()] =
+            Math.min(endSeconds[transition.alertIndex()], transition.second() - 1);
+      } else if (transition.value() == null) {
         alert.resolveIncident(transition.groupKey(), transition.second());
       } else {
         alert.openIncident(
@@ -332,19 +357,32 @@ final class RuleState {
             transition.second());
       }
     }
+    // A group of a later second would fire as silent in the seconds that stay due.
     if (evaluation.newKeys() != null) {
-      alerts.getFirst().addKnownKeys(evaluation.newKeys());
+      alerts
+          .getFirst()
+          .addKnownKeys(
+              endSeconds[0] == evaluation.evaluatedSecond()
+                  ? evaluation.newKeys()
+                  : evaluation.newKeys().stream()
+                      .filter(alerts.getFirst().collectKeysBefore(endSeconds[0])::contains)
+                      .toList());
     }
-    alerts.forEach(alert -> alert.advanceTo(evaluation.evaluatedSecond()));
+    for (int index = 0; index < endSeconds.length; index++) {
+      alerts.get(index).advanceTo(endSeconds[index]);
+    }
   }
 
-  RuleStatus getStatus(Watermark covered, int stateVersion, long nowSecond) {
+  RuleStatus getStatus(
+      Watermark covered, boolean awaitsDeliveries, int stateVersion, long nowSecond) {
     boolean active = covered.ruleSetVersion() >= measurementNumber;
     List<Boolean> triggered = alerts.stream().map(AlertState::isFiring).toList();
     RuleStatus.Detail detail =
         new RuleStatus.Detail(
             getEvaluationState(covered, nowSecond),
-            findProblem(nowSecond),
+            awaitsDeliveries
+                ? "its evaluations wait until the environment's recipients accept their notifications, for up to an hour after the oldest began to fail; repair or remove the recipients of the rules with the warning notifications_delayed"
+                : findProblem(nowSecond),
             streamIncidents()
                 .flatMap(incident -> Stream.ofNullable(incident.source().group()))
                 .toList(),

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the jobs know of one rule.
  *
- * @param rule the revision that the other fields describe
+ * @param rule the revision that the other fields describe, except in {@link #withStoredRule}
  * @param eventCount all events that a trigger matched, or the eligible events of an SLO's period
  * @param triggered for each of the rule's alerts, whether it fires
  * @param detail absent below feature level 2
@@ -89,6 +89,16 @@ public record RuleStatus(
       return State.FIRING;
     }
     return active ? quietState : State.PENDING;
+  }
+
+  /**
+   * Shows an edit that the jobs have not applied, as inactive. A client that saves what it has read
+   * would otherwise undo it.
+   */
+  public RuleStatus withStoredRule(Rule stored) {
+    return stored.revision() <= rule.revision()
+        ? this
+        : new RuleStatus(stored, false, eventCount, goodCount, budgetRemaining, triggered, detail);
   }
 
   public RuleStatus withoutDetail() {

@@ -55,21 +55,24 @@ class RuleStoreTest {
   void concurrentEditsAndSmallRulesStayWithinTheLimits() {
     Environment environment = new Environment(1, "environment", List.of(0), List.of());
     List<Rule> rules =
-        Stream.generate(
-                () -> store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL)))
+        Stream.generate(() ->
+                store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL), false))
             .limit(40)
             .toList();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Rule rule : rules) {
         executor.execute(() ->
             isAccepted(() ->
-                store.replaceRule(environment, rule, createTrigger(10, FilterOperator.MATCHES))));
+                store.replaceRule(
+                    environment, rule, createTrigger(10, FilterOperator.MATCHES), false)));
       }
     }
     assertThat(countFilters(environment)).isEqualTo(32 * 500 + 8);
 
     while (isAccepted(
-        () -> store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL)))) {}
+        () ->
+            store.createRule(
+                environment, "api", createTrigger(16, FilterOperator.EQUAL), false))) {}
     assertThat(countFilters(environment)).isBetween(16_384L - 15, 16_384L);
   }
 
@@ -77,10 +80,12 @@ class RuleStoreTest {
   void newRuleThatFitsNoShareIsCheckedAgainstTheTotal() {
     Environment environment = new Environment(1, "environment", List.of(0), List.of());
     for (int index = 0; index < 300; index++) {
-      store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL));
+      store.createRule(environment, "api", createTrigger(16, FilterOperator.EQUAL), false);
     }
     while (isAccepted(
-        () -> store.createRule(environment, "api", createTrigger(10, FilterOperator.MATCHES)))) {}
+        () ->
+            store.createRule(
+                environment, "api", createTrigger(10, FilterOperator.MATCHES), false))) {}
 
     assertThat(countFilters(environment)).isBetween(16_384L - 499, 16_384L);
   }
@@ -88,12 +93,13 @@ class RuleStoreTest {
   @Test
   void editHasTheControllersTimeIfThisClockIsBehind() {
     Environment environment = new Environment(1, "environment", List.of(0), List.of());
-    Rule rule = store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL));
+    Rule rule = store.createRule(environment, "api", createTrigger(1, FilterOperator.EQUAL), false);
     long timeMs = rule.revision() + 3_600_000;
     controllerClocks.addAll(Collections.nCopies(2, CompletableFuture.completedFuture(timeMs)));
     controllerClocks.add(new CompletableFuture<>());
 
-    assertThat(store.replaceRule(environment, rule, rule.spec()).revision()).isEqualTo(timeMs);
+    assertThat(store.replaceRule(environment, rule, rule.spec(), false).revision())
+        .isEqualTo(timeMs);
   }
 
   private long countFilters(Environment environment) {

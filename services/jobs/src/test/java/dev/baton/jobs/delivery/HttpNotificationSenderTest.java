@@ -149,7 +149,7 @@ class HttpNotificationSenderTest {
   void followsNoRedirectAndClassifiesStatuses() {
     Map.of(
             307,
-            InvalidInputException.class,
+            ConflictException.class,
             400,
             InvalidInputException.class,
             404,

@@ -268,4 +268,24 @@ class DelayedEvaluationTest extends SingleRuleFixture {
     }
     sendTraffic(20);
   }
+
+  /** Only the burst before the disabling fires, whichever edit follows the second one. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "false, 3", "true, 2"})
+  void timeInWhichATriggerWasDisabledFiresNothing(boolean staysDisabled, int lastRangeSeconds) {
+    String trigger = formatCountTrigger(">", 5, 2);
+    putTrigger(trigger);
+    cluster.waitUntilActive("rule");
+    stopNodes();
+    sendTraffic(5);
+    simulation.advanceTime(10_000);
+    putTrigger(trigger.replace("false", "true"));
+    sendTraffic(5);
+    simulation.advanceTime(20_000);
+    putTrigger(formatCountTrigger(">", 5, lastRangeSeconds).replace("false", "" + staysDisabled));
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
 }

@@ -1,13 +1,16 @@
 package dev.baton.jobs.node;
 
+import static dev.baton.jobs.node.TestRules.formatCountTrigger;
 import static dev.baton.jobs.node.TestRules.formatTrigger;
 import static dev.baton.jobs.state.Notification.Status.FIRING;
 import static dev.baton.jobs.state.Notification.Status.RESOLVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ExpectedFailure;
+import dev.baton.common.UnavailableException;
 import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.state.Notification;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,13 +39,44 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
 
   @Test
   @ExpectedFailure(bug = "senders-4", message = "notifications of the first window")
-  void newSumWaitsForNegativeValues() {
+  void newSumRespectsNegativeValuesThatItsQueryMissed() {
+    cluster.sendEvents(0, List.of(new Request("api", 200, -1_000, 1)));
     putTrigger(
         formatTrigger(
             "\"calculations\": [{\"op\": \"SUM\", \"column\": \"duration_ms\"}]", ">", 10));
     sendTraffic(10, List.of(new Request("api", 200, 10, 1)));
-    sendTraffic(20, List.of(new Request("api", 200, -10, 1)));
 
     assertThat(listNotifications()).as("notifications of the first window").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K57", message = "notifications after the outage")
+  void fullOutboxOutlastsAnyOutageOfItsRecipient() {
+    failRequests(new UnavailableException("status 503"));
+    causeLargeIncidents(30);
+    cluster.skipTime(Duration.ofHours(2).toMillis());
+    simulation.advanceTime(20_000);
+    acceptRequests();
+
+    assertThat(listNotifications().size())
+        .as("notifications after the outage")
+        .isEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rulefix-3", message = "notifications of the time between the edits")
+  void everyThresholdOfAnOutageAppliesToItsOwnTime() {
+    putTrigger(formatCountTrigger(">", 5, 2));
+    cluster.waitUntilActive("rule");
+    stopNodes();
+    putTrigger(formatCountTrigger(">", 500, 2));
+    simulation.advanceTime(5_000);
+    sendTraffic(5);
+    simulation.advanceTime(20_000);
+    putTrigger(formatCountTrigger(">", 5, 2));
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).as("notifications of the time between the edits").isEmpty();
   }
 }

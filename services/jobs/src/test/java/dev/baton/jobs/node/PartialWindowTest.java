@@ -145,4 +145,43 @@ class PartialWindowTest extends SingleRuleFixture {
     sendTraffic(20);
     assertThat(readStatus().computeState()).isEqualTo(RuleStatus.State.OK);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 2", "0, 0"})
+  void burstBeforeTheFirstScheduledWholeWindowIsEvaluated(int laterDurationMs, int expectedCount) {
+    simulation.advanceTime(101_000 - cluster.readWallClockMs() % 100_000);
+    String trigger =
+        formatTrigger(
+                "\"time_range\": 100, \"calculations\": [{\"op\": \"AVG\", \"column\": \"duration_ms\"}]",
+                ">",
+                600)
+            .replace("\"frequency\": 1", "\"frequency\": 100");
+    putTrigger(trigger);
+    cluster.waitUntilActive("rule");
+    sendTraffic(5, List.of(new Request("api", 200, 1_000, 1)));
+    simulation.advanceTime(45_000);
+    startNodes();
+    sendTraffic(5, List.of(new Request("api", 200, laterDurationMs, 1)));
+    simulation.advanceTime(80_000);
+    putTrigger(trigger.replace("\"trigger\"", "\"renamed\""));
+    simulation.advanceTime(200_000);
+
+    assertThat(listNotifications()).hasSize(expectedCount);
+  }
+
+  @Test
+  void sumWithEarlierNegativeValuesWaitsForItsWholeWindow() {
+    cluster.findsNegativeValues = true;
+    putTrigger(
+        formatTrigger(
+            "\"time_range\": 30, \"calculations\": [{\"op\": \"SUM\", \"column\": \"status\"}]",
+            ">",
+            10));
+    sendTraffic(20);
+    assertThat(listNotifications()).isEmpty();
+    assertThat(readStatus().computeState()).isEqualTo(RuleStatus.State.INCOMPLETE);
+
+    sendTraffic(20);
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
 }

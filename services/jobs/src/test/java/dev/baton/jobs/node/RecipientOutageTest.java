@@ -49,14 +49,74 @@ class RecipientOutageTest extends SingleRuleFixture {
   }
 
   @Test
-  void latestNotificationOutlastsARefusal() {
+  void everyNotificationOutlastsARefusal() {
     failRequests(new ConflictException("status 401"));
-    causeIncidents(1);
+    causeIncidents(2);
     simulation.advanceTime(400_000);
     acceptRequests();
 
-    assertThat(listNotifications()).containsExactly(RESOLVED);
-    assertThat(listWarningCodes()).containsExactly("notifications_dropped");
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void webhookThatRefusesOnlyResolutionsGetsEveryAlert() {
+    cluster.recipientReply =
+        sent ->
+            sent.status() == RESOLVED
+                ? CompletableFuture.failedFuture(new ConflictException("status 404"))
+                : CompletableFuture.completedFuture(null);
+    causeIncidents(2);
+    simulation.advanceTime(400_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
+    assertThat(listWarningCodes()).contains("notifications_dropped");
+  }
+
+  @Test
+  void newPasswordDeliversTheRefusedNotifications() {
+    failRequests(new ConflictException("status 401"));
+    String trigger = formatCountTrigger(">", 0, 1);
+    putTrigger(trigger.replace("//", "//user:old@"));
+    for (int index = 0; index < 2; index++) {
+      simulation.advanceTime(5_000);
+      sendTraffic(5);
+    }
+    putTrigger(trigger.replace("//", "//user:new@"));
+    sendTraffic(5);
+    cluster.received.clear();
+    cluster.recipientReply = _ -> CompletableFuture.completedFuture(null);
+    simulation.advanceTime(120_000);
+
+    assertThat(cluster.received)
+        .allMatch(sent -> sent.recipient().target().contains(":new@"))
+        .extracting(Notification::status)
+        .containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
+  }
+
+  @Test
+  void evaluationsWaitWhileTheOutboxIsFull() {
+    failRequests(new UnavailableException("status 503"));
+    causeLargeIncidents(30);
+    startNodes();
+    simulation.advanceTime(10_000);
+    String problem = readStatus().detail().problem();
+    acceptRequests();
+
+    assertThat(listNotifications()).hasSize(60 * LARGE_INCIDENT_GROUP_COUNT);
+    assertThat(problem).contains("recipients accept");
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void removalOfADeadRecipientEndsTheWait() {
+    failRequests(new UnavailableException("status 503"));
+    String trigger = causeLargeIncidents(30);
+    assertThat(readStatus().detail().problem()).contains("recipients accept");
+    putTrigger(trigger.replace("recipient.test", "other.test"));
+    simulation.advanceTime(20_000);
+
+    assertThat(readStatus().detail().problem()).isNull();
   }
 
   @Test
@@ -97,15 +157,5 @@ class RecipientOutageTest extends SingleRuleFixture {
       cluster.sendEvents(0, 1, 200);
       simulation.advanceTime(5_000);
     }
-  }
-
-  private void failRequests(RuntimeException failure) {
-    cluster.recipientReply = _ -> CompletableFuture.failedFuture(failure);
-  }
-
-  private void acceptRequests() {
-    cluster.received.clear();
-    cluster.recipientReply = _ -> CompletableFuture.completedFuture(null);
-    simulation.advanceTime(120_000);
   }
 }

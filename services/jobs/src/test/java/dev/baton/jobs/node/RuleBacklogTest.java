@@ -61,6 +61,36 @@ class RuleBacklogTest {
   }
 
   @Test
+  void refusalOutlastsARestart() {
+    startCluster(FeatureGate.SUPPORTED_LEVEL);
+    cluster.blockDeferredLoops(200_000);
+    sendEachSecond(120);
+    assertThat(cluster.listRefusedEnvironments()).hasSize(1);
+
+    SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);
+    cluster.blockDeferredLoops(20_000);
+    simulation.advanceTime(10_000);
+    assertThat(cluster.listRefusedEnvironments()).hasSize(1);
+
+    simulation.advanceTime(20_000);
+    assertThat(cluster.listRefusedEnvironments()).isEmpty();
+  }
+
+  @Test
+  void backlogOfAnOutageIsNotBlamedOnTheRules() {
+    startCluster(FeatureGate.SUPPORTED_LEVEL);
+    SimulatedJobCluster.NODE_NAMES.forEach(name -> cluster.getProcess(name).crash());
+    sendEachSecond(30);
+    SimulatedJobCluster.NODE_NAMES.forEach(cluster::restartNode);
+    cluster.blockDeferredLoops(60_000);
+    simulation.advanceTime(8_000);
+    assertThat(cluster.listConditions()).singleElement().asString().contains("catching up");
+
+    simulation.advanceTime(10_000);
+    assertThat(cluster.listConditions()).singleElement().asString().contains("cost too much");
+  }
+
+  @Test
   void backlogIsKeptBelowFeatureLevel3() {
     startCluster(2);
     cluster.blockDeferredLoops(100_000);

@@ -74,6 +74,9 @@ final class SimulatedJobCluster {
   /** How far each reading advances the clock that measures counting. Each filter reads it. */
   long countingStepNs;
 
+  /** What the query of earlier events returns when a rule is saved. */
+  boolean findsNegativeValues;
+
   /** The partitions that new rule groups name. */
   List<Integer> groupPartitions = DATA_PARTITIONS;
 
@@ -254,8 +257,13 @@ final class SimulatedJobCluster {
   /** {@code id} is unique among all environments. */
   void putRule(int environmentId, String id, Class<? extends RuleSpec> type, String json) {
     environmentIdsByRuleId.put(id, environmentId);
-    getSiblingRules(id)
-        .put(id, new Rule(id, revision + 1, "api", Json.parse(json.getBytes(UTF_8), type)));
+    RuleSpec spec = Json.parse(json.getBytes(UTF_8), type);
+    Rule previous = getSiblingRules(id).get(id);
+    Rule rule =
+        previous != null && Collections.min(featureLevels.values()) >= 4
+            ? previous.withRevision(revision + 1, spec)
+            : new Rule(id, revision + 1, "api", spec);
+    getSiblingRules(id).put(id, rule.withNegativeValues(findsNegativeValues));
     storeRules(environmentId);
   }
 

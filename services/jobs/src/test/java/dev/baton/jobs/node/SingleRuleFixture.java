@@ -13,9 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A simulated cluster whose one rule has the ID "rule". */
 abstract class SingleRuleFixture {
+  static final int LARGE_INCIDENT_GROUP_COUNT = 10;
+
   final Simulation simulation = new Simulation(1);
   final SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
 
@@ -69,5 +72,30 @@ abstract class SingleRuleFixture {
     putTrigger(TestRules.formatCountTrigger(">", 0, 5).replace("webhook", "alertmanager"));
     sendTraffic(10);
     return applied;
+  }
+
+  /** Returns the trigger, each of whose notifications takes 60 KB of the outbox. */
+  String causeLargeIncidents(int incidentCount) {
+    String trigger =
+        TestRules.formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
+            .replace("\"trigger\"", "\"" + "n".repeat(30_000) + "\"");
+    putTrigger(trigger);
+    cluster.waitUntilActive("rule");
+    for (int index = 0; index < incidentCount; index++) {
+      cluster.sendEvents(
+          0, IntStream.range(0, LARGE_INCIDENT_GROUP_COUNT).mapToObj(Request::ofStatus).toList());
+      simulation.advanceTime(5_000);
+    }
+    return trigger;
+  }
+
+  void failRequests(RuntimeException failure) {
+    cluster.recipientReply = _ -> CompletableFuture.failedFuture(failure);
+  }
+
+  void acceptRequests() {
+    cluster.received.clear();
+    cluster.recipientReply = _ -> CompletableFuture.completedFuture(null);
+    simulation.advanceTime(120_000);
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.jobs.node;
 import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.jobs.rule.SloSpec;
 import dev.baton.log.simulation.Simulation;
 import java.time.Duration;
@@ -73,5 +74,16 @@ class WrongClockTest {
     NODE_NAMES.forEach(cluster::restartNode);
     simulation.advanceTime(10_000);
     assertThat(readCount()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "jobs-3", message = "events of the period after the correction")
+  void countsSurviveARestartOfAllNodesDuringAJump() {
+    cluster.skipTime(JUMP_MS);
+    simulation.advanceTime(20_000);
+    cluster.skipTime(-JUMP_MS);
+    simulation.advanceTime(20_000);
+
+    assertThat(readCount()).as("events of the period after the correction").isEqualTo(1_000);
   }
 }

@@ -1,0 +1,13 @@
+# rulefix-1: A burst before a new trigger's first whole window was never evaluated
+
+**Found by** a model testing the fixes of rules. It sent one large value 1.5 s after a trigger became active, with a window and a frequency of 10 s, and got no alert.
+
+**Cause.** The [fix of opsfix-3](bug-open-limits-of-alerts.md) withholds the verdict on a partial window. The first whole scheduled window starts up to one `frequency` after the
+activation, so no verdict covered the events in between. Sums, which the finder used, fire early again; averages, percentiles and ratios still had the fault.
+
+**Fix.** Such a trigger also counts the range that starts at its activation in a bucket of its own, and its next evaluation judges that. The ordinary buckets cannot
+answer it, because one may be as long as the range. Firing on the last partial window was rejected: it may have one second of events, which is opsfix-3 again.
+
+**Cost.** One more bucket for one range, from feature level 4. The alert may fire and resolve in one evaluation.
+
+**Test.** `PartialWindowTest.burstBeforeTheFirstScheduledWholeWindowIsEvaluated`.
