@@ -20,3 +20,7 @@ kept firing after a pause, although it sent again. Such a group again has no val
 
 **Second fix (senders-1).** Undoing that reopened the false resolution for groups, as a model testing senders found. Both bugs came from treating two kinds of
 group alike. Only a group that has had a value is now remembered, and its missing sum is 0; one that never had a value never fires. `SilenceTest` has both.
+
+**Third fix (sdks-1).** A model testing stock SDKs found that a formula such as `$in - $out > 35` never fired once `$out` lost its last event while others kept arriving. The missing
+sum was 0 only for a remembered group, and groups were remembered only if the trigger fires without any event. It is now 0 in every ungrouped trigger, and in a group that has another
+of the sums. Groups are also remembered if the formula may fire with all its sums at 0. **Cost:** such a formula on a column that no event has now fires. `SilenceTest` failed before.

@@ -14,13 +14,17 @@ public record AlertPolicy(
     int frequencySeconds,
     List<Recipient> recipients,
     Condition condition) {
-  /** Returns whether a group of {@code measurement} fires when its last event leaves the window. */
-  public boolean firesForSilentGroups(Measurement measurement) {
+  /**
+   * Returns whether a group of {@code measurement} may fire when its last event or summed value
+   * leaves the window.
+   */
+  public boolean needsKnownKeys(Measurement measurement) {
     if (measurement.breakdowns().isEmpty()) {
       return false;
     }
     PartialAggregate empty = new PartialAggregate(measurement);
-    return condition.findViolation(empty, GroupKeys.UNGROUPED, empty, false).isPresent();
+    return condition.findViolation(empty, GroupKeys.UNGROUPED, empty, false).isPresent()
+        || condition.mayFireWithoutSums();
   }
 
   AlertPolicy withCondition(Condition next) {
@@ -53,6 +57,11 @@ public record AlertPolicy(
 
     default boolean hasValue(PartialAggregate window, String groupKey) {
       return true;
+    }
+
+    /** Returns whether a group may fire while it has events, but none for any of its sums. */
+    default boolean mayFireWithoutSums() {
+      return false;
     }
 
     /** Returns whether more events can move its value in either direction, as they can a ratio. */

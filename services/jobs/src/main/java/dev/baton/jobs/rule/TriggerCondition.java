@@ -1,6 +1,7 @@
 package dev.baton.jobs.rule;
 
 import dev.baton.scan.Calculation;
+import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.Formula;
 import dev.baton.scan.Interval;
 import dev.baton.scan.Numbers;
@@ -72,13 +73,30 @@ final class TriggerCondition implements AlertPolicy.Condition {
 
   @Override
   public boolean hasValue(PartialAggregate window, String groupKey) {
-    return computeValue(index -> window.getValue(groupKey, index)).isPresent();
+    @Nullable Number[] operands = readOperands(window, groupKey, false);
+    return computeValue(index -> operands[index]).isPresent();
   }
 
-  /**
-   * A sum without values is 0, except where that would fire a formula or group that has never had a
-   * value.
-   */
+  @Override
+  public boolean mayFireWithoutSums() {
+    if (trigger.disabled()
+        || formula == null
+        || IntStream.range(0, calculations.size()).noneMatch(this::isSum)) {
+      return false;
+    }
+    Interval bounds =
+        formula.computeBounds(calculation ->
+            switch (calculation.op()) {
+              case SUM -> new Interval(0, 0);
+              case COUNT -> new Interval(1, MAX_MISSING_VALUE);
+              default -> null;
+            });
+    return bounds == null
+        || !hasOneVerdict(bounds)
+        || isViolation(compareWithThreshold(bounds.min()));
+  }
+
+  /** A sum without values is 0, except in a group that has never had any of its sums. */
   private @Nullable Number[] readOperands(
       PartialAggregate window, String groupKey, boolean hadValue) {
     @Nullable Number[] operands = new Number[calculations.size()];
@@ -88,7 +106,9 @@ final class TriggerCondition implements AlertPolicy.Condition {
     if (computeValue(index -> operands[index]).isEmpty()
         && (window.eventCount() == 0
             || hadValue
-            || (trigger.query().breakdowns() == null && formula == null))) {
+            || trigger.query().breakdowns() == null
+            || IntStream.range(0, operands.length)
+                .anyMatch(index -> isSum(index) && operands[index] != null))) {
       for (int index = 0; index < operands.length; index++) {
         if (operands[index] == null && isAdditive(index)) {
           operands[index] = 0L;
@@ -137,6 +157,10 @@ final class TriggerCondition implements AlertPolicy.Condition {
 
   private boolean isViolation(int order) {
     return trigger.threshold().op().acceptsOrder(order);
+  }
+
+  private boolean isSum(int index) {
+    return calculations.get(index).op() == CalculationOperator.SUM;
   }
 
   private boolean isAdditive(int index) {

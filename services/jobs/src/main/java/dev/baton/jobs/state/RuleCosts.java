@@ -62,7 +62,7 @@ public final class RuleCosts {
     // After a snapshot, each incident has its own copy of the rule's name and recipients.
     long copyCount = measurement.breakdowns().isEmpty() ? 1 : RuleEvaluator.MAX_FIRING_GROUP_COUNT;
     long keyBytes =
-        rule.spec().listAlerts().stream().anyMatch(alert -> alert.firesForSilentGroups(measurement))
+        rule.spec().listAlerts().stream().anyMatch(alert -> alert.needsKnownKeys(measurement))
             ? AlertHistory.MAX_KNOWN_KEY_BYTES
             : 0;
     return copyCount * definitionBytes + filterBytes + periodBytes + keyBytes;

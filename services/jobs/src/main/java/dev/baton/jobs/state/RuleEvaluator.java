@@ -211,7 +211,7 @@ public final class RuleEvaluator {
     Set<String> collectCandidateKeys(long second, AlertPolicy policy, PartialAggregate sum) {
       Set<String> keys = new LinkedHashSet<>(firingKeys);
       keys.addAll(sum.listKeys());
-      if (policy.firesForSilentGroups(rule.measurement())) {
+      if (policy.needsKnownKeys(rule.measurement())) {
         addKnownKeys(policy, sum);
         addKnownKeys(policy, window.sumExpiredBuckets(evaluatedSecond, second));
         if (knownKeyBytes > AlertHistory.MAX_KNOWN_KEY_BYTES) {

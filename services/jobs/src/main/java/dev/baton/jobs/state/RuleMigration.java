@@ -275,7 +275,7 @@ final class RuleMigration {
             && policy.rangeSeconds() > predecessor.policy().rangeSeconds())) {
       history = history.withRestart(nowSecond);
     }
-    return keepsCounts && policy.firesForSilentGroups(current.measurement())
+    return keepsCounts && policy.needsKnownKeys(current.measurement())
         ? history
         : history.withoutKeys();
   }

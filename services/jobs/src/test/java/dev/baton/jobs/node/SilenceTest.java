@@ -8,8 +8,10 @@ import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.state.Incident;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers on a low value, when events stop. */
@@ -118,5 +120,39 @@ class SilenceTest extends SingleRuleFixture {
 
   private List<String> listFiringKeys() {
     return readStatus().detail().triggeredGroups().stream().map(Incident.Group::key).toList();
+  }
+
+  /** {@code $b} stops, while {@code $a} and the group's events continue. */
+  @ParameterizedTest
+  @CsvSource({
+    "$a - $b, >, 700, []",
+    "$a - $b, >, 700, [\"status\"]",
+    "$b / $a, <, 0.1, []",
+    "$b / $a, <, 0.1, [\"status\"]",
+    "$b / $count, <, 1, [\"status\"]",
+    "$b / 5, <, 3, []"
+  })
+  void formulaFiresWhenOneOfItsSumsStops(
+      String expression, String operator, double threshold, String breakdowns) {
+    String sum =
+        "{'op': 'SUM', 'column': 'status', 'name': '%s', 'filters': [{'column': 'duration_ms', 'op': '=', 'value': %d}]}";
+    List<String> calculations =
+        Stream.of(sum.formatted("a", 1), sum.formatted("b", 2), "{'op': 'COUNT', 'name': 'count'}")
+            .filter(
+                json -> expression.contains("$" + json.replaceAll(".*'name': '(\\w+)'.*", "$1")))
+            .toList();
+    putTrigger(
+        formatTrigger(
+            "'time_range': 8, 'breakdowns': %s, 'calculations': %s, 'formulas': [{'name': 'f', 'expression': '%s'}]"
+                .formatted(breakdowns, calculations, expression)
+                .replace('\'', '"'),
+            operator,
+            threshold));
+    Request first = new Request("api", 100, 1, 1);
+    sendTraffic(20, List.of(first, new Request("api", 100, 2, 1)));
+    assertThat(listNotifications()).isEmpty();
+
+    sendTraffic(20, List.of(first));
+    assertThat(listNotifications()).containsExactly(FIRING);
   }
 }
