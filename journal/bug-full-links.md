@@ -1,4 +1,4 @@
-# Full links were treated as faults (history-2, history-3, history-4, K52)
+# Full links were treated as faults (history-2, history-3, history-4, links-1)
 
 Found by a model testing the main job under load, with a rate limit on each zone. A surge, a zone's
 return or an evacuation's backlog started takeovers and evacuations among healthy nodes.
@@ -39,12 +39,40 @@ Each cell is one run. The scripts derive their limit from a short sample, so it 
 - The third still had takeovers in 5 of 24 seeds of the simulated evacuation. A standby whose own
   link is full now defers the takeover of a stalled writer.
 
+- The fourth still had them in 2 of 16 seeds. An evacuation sends its whole backlog before any ping
+  can find the queue, so a standby whose own link still had room replaced the busiest writer. Faster
+  pings alone did not help (3 of 16). An evacuation under load now defers takeovers for 5 s.
+
+## A fault during a lasting overload (links-1)
+
+Found by the model that wrote the fix. Each zone may send 42 Mbit/s, and the demand is about 1.6
+times that. A log cluster freezes and resumes, and then a zone freezes. The simulation had missed it,
+because it checked when the routes changed, and not when batches were acked. With that check, all 16
+runs of a failed log cluster held batches for 11 to 15 s.
+
+| Cause | Fix |
+| --- | --- |
+| The window grew while no ack came, and while its ping was stuck in the queue. Expired batches freed it, although the writer still held them | It grows only with acks and waiting batches. An overdue ping counts as late, and expired bytes count until the next ack |
+| A takeover moved seconds of waiting batches into a window without a limit | That move sets the limit |
+| No ack awaits BookKeeper's third copy, so its connection collected the excess. With a zone frozen, appends and fences timed out behind it | `CopyLagLimiter` |
+| Paths changed between relays, and each change resent every batch | A full link defers relays |
+| The queue on another zone's link multiplied a standby's timeout to 4 s | The standby asks its peers, and applies the cap for full links |
+| Each step of a takeover waited in the queue | The other windows shrink while one is stalled |
+| The probes of a frozen cluster began 1 s late | They begin after 0.3 s without a confirmation |
+
+| Build, one run each | Log cluster frozen | Resumed | Zone frozen |
+| --- | --- | --- | --- |
+| Before | 7.4 s | 8.0 s | 5.2 s when the run ended, with 85 false evacuations |
+| With the first, third and fourth fix | 5.3 s | 2.8 s | 5.3 s |
+| With all | 4.2 s | 2.5 s | 3.5 s |
+
+The cost is throughput on full links: acks no longer run ahead of the third copy, and a failover
+leaves the links partly idle. A silent node is replaced after 2 s, where 0.8 s could suffice.
+BookKeeper matches a reply to any read of the same entry, so each status read now has its own entry
+ID. Tests: `FullLinkTest.smallEnvironmentsKeepTheBound*`, `CopyLagLimiterTest`.
+
 ## Open
 
 - K52: with two undersized log clusters the pings are prompt, so nothing here applies.
-- A fault during a lasting overload can break the bound. With 42 Mbit/s, 1.6 times that demand and
-  under 20% idle CPU, the second attempt held batches for 8.6 s after a log cluster froze, and for
-  over 12 s after a zone froze. That run was not repeated. In the simulation, 1 of 8 seeds replaced
-  a frozen node too late.
 - A link that drops or schedules packets without delaying pings is not recognized. Only `tbf` and
   BookKeeper were run.

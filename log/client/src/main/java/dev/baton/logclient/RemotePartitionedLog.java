@@ -73,6 +73,8 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
   private final Map<Integer, PartitionForwarder> forwarders = new HashMap<>();
   private final Map<String, ForwardingWindow> windowsByWriter = new HashMap<>();
 
+  private final ForwardingWindow.FailoverSignal failover = new ForwardingWindow.FailoverSignal();
+
   /** The only window in which batches of each partition may be waiting. */
   private final Map<Integer, ForwardingWindow> windowsByPartition = new HashMap<>();
 
@@ -284,12 +286,13 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
             writer ->
                 new ForwardingWindow(
                     loop,
+                    failover,
                     writer,
                     transport,
                     held -> getForwarder(held.partition()).addBatch(held)));
     ForwardingWindow previous = windowsByPartition.put(partition, window);
     if (previous != null && !previous.equals(window)) {
-      previous.removeBatches(partition).forEach(window::addBatch);
+      window.takeBatches(previous, partition);
     }
     return window;
   }

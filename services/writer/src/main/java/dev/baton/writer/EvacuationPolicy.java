@@ -133,7 +133,10 @@ final class EvacuationPolicy {
                         .checkCapacity(
                             () -> evacuators.stream().map(PartitionEvacuator::getWriter).toList(),
                             isSaturated))
-            .ifPresent(destination -> evacuator.startAttempt(destination, failure.reason));
+            .ifPresent(destination -> {
+              fullLinks.recordEvacuation();
+              var _ = evacuator.startAttempt(destination, failure.reason);
+            });
       }
     }
   }
@@ -178,7 +181,7 @@ final class EvacuationPolicy {
   private long measureStallMs(PartitionEvacuator evacuator) {
     long stallMs = health.excludePause(evacuator.measureStallMs());
     return stallMs < ClusterFailure.NO_FAILOVER.minStallMs
-            && evacuator.findLogCluster().filter(fullLinks::isLinkFull).isPresent()
+            && evacuator.findLogCluster().filter(fullLinks::isConfirmingOverFullLink).isPresent()
         ? 0
         : stallMs;
   }

@@ -113,10 +113,10 @@ final class FailureEvidence {
   }
 
   /** Returns for how long the tick counts against a log cluster: less under overload. */
-  long recordTick(boolean wasLinkFull) {
+  long recordTick(boolean wasLinkFull, boolean wasPeerLinkFull) {
     this.wasLinkFull = wasLinkFull;
     appendDurationsMs.clear();
-    health.recordTick(peersByZone, wasLinkFull);
+    health.recordTick(peersByZone, wasLinkFull || wasPeerLinkFull);
     long timeoutMs =
         Math.max(
             timeouts.replyTimeoutMs() + health.state().extraTimeoutMs(),

@@ -2,6 +2,8 @@ package dev.baton.writer;
 
 import dev.baton.common.EventLoop;
 import dev.baton.common.ThroughputMeter;
+import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.segment.SegmentStores;
 import dev.baton.log.write.PartitionWriter;
 import dev.baton.logclient.protocol.LinkQueueProbe;
 import dev.baton.node.FullLinkPoller;
@@ -59,6 +61,7 @@ final class FullLinkDetector {
 
   private final EventLoop loop;
   private final LinkQueueProbe probe;
+  private final SegmentStores stores;
   private final NodeHealth health;
   private final String ownZone;
   private final FullLinkPoller poller;
@@ -71,11 +74,13 @@ final class FullLinkDetector {
   private long demotionDeferredUntilMs = Long.MIN_VALUE;
   private volatile long peakBytesPerSecond;
   private long fullUntilMs = Long.MIN_VALUE;
+  private volatile long peerFullMs = Long.MIN_VALUE;
   private volatile long queuedUntilMs = Long.MIN_VALUE;
 
   FullLinkDetector(SupervisorContext host, NodeContext node) {
     this.loop = host.loop();
     this.probe = host.transport().createQueueProbe(host.nodeName());
+    this.stores = host.writers().stores();
     this.health = node.health();
     this.ownZone = node.cluster().zone();
     this.poller = new FullLinkPoller(node.cluster());
@@ -91,9 +96,29 @@ final class FullLinkDetector {
     return loop.monotonicMs() - FailoverTimeouts.STALL_BOUND_MS < fullUntilMs;
   }
 
+  /** An evacuation sends its whole backlog at once, which fills a link before pings can tell. */
+  void recordEvacuation() {
+    if (peakBytesPerSecond >= MIN_BYTES_PER_SECOND) {
+      fullUntilMs = Math.max(fullUntilMs, loop.monotonicMs());
+    }
+  }
+
+  /** Returns whether another zone's link was full, whose queue delays its replies to this node. */
+  boolean wasPeerLinkFull() {
+    return loop.monotonicMs() - FailoverTimeouts.STALL_BOUND_MS < peerFullMs;
+  }
+
   boolean isLinkFull(String logCluster) {
     ClusterLoad load = loadsByCluster.get(logCluster);
     return load != null && loop.monotonicMs() < load.fullUntilMs;
+  }
+
+  /** Ends sooner than {@link #isLinkFull}, so that the probes of a frozen cluster start in time. */
+  boolean isConfirmingOverFullLink(String logCluster) {
+    ClusterLoad load = loadsByCluster.get(logCluster);
+    return load != null
+        && isLinkFull(logCluster)
+        && loop.monotonicMs() - load.lastConfirmationMs < FailoverTimeouts.DEFAULT.slowMs();
   }
 
   /** Returns the age of the oldest append of {@code writer}, or 0 while load explains it. */
@@ -105,8 +130,8 @@ final class FullLinkDetector {
         : ageMs;
   }
 
-  /** Samples all {@code writers} of this node. */
-  void recordTick(List<PartitionWriter> writers) {
+  /** Samples all {@code writers} of this node, whose peers may all be slow. */
+  void recordTick(List<PartitionWriter> writers, boolean arePeersSlow) {
     long nowMs = loop.monotonicMs();
     Map<PartitionWriter, Long> bytesByWriter = HashMap.newHashMap(writers.size());
     for (PartitionWriter writer : writers) {
@@ -129,19 +154,30 @@ final class FullLinkDetector {
         && loadsByCluster.values().stream().anyMatch(load -> load.lastLateAppendMs == nowMs)
         && probe.checkQueue()) {
       classifyQueue(nowMs);
+    } else if (peakBytesPerSecond >= MIN_BYTES_PER_SECOND && arePeersSlow) {
+      pollZones(nowMs);
     }
     health.setLinkFull(nowMs < demotionDeferredUntilMs);
   }
 
-  private void classifyQueue(long nowMs) {
-    queuedUntilMs = nowMs + HOLD_MS;
+  private void pollZones(long nowMs) {
     if (nowMs >= nextPollMs) {
       if (nowMs >= nextPollMs + FailoverTimeouts.STALL_BOUND_MS) {
         reportsByZone.clear();
       }
       nextPollMs = nowMs + POLL_INTERVAL_MS;
-      poller.pollZones(reportsByZone::put);
+      poller.pollZones((zone, report) -> {
+        reportsByZone.put(zone, report);
+        if (report.isFull() && !zone.equals(ownZone)) {
+          peerFullMs = loop.monotonicMs();
+        }
+      });
     }
+  }
+
+  private void classifyQueue(long nowMs) {
+    queuedUntilMs = nowMs + HOLD_MS;
+    pollZones(nowMs);
     if (nowMs >= nextLogMs) {
       nextLogMs = nowMs + LOG_INTERVAL_MS;
       LOG.info(
@@ -160,8 +196,10 @@ final class FullLinkDetector {
             * (isAnotherLinkFull ? MIN_RATE_RATIO_AMONG_FULL_LINKS : MIN_RATE_RATIO)) {
       return;
     }
-    for (ClusterLoad load : loadsByCluster.values()) {
+    for (Map.Entry<String, ClusterLoad> entry : loadsByCluster.entrySet()) {
+      ClusterLoad load = entry.getValue();
       if (load.isAdvancing(nowMs)) {
+        stores.getStore(entry.getKey()).thenAccept(SegmentStore::reportFullLink);
         load.fullUntilMs = nowMs + HOLD_MS;
         fullUntilMs = load.fullUntilMs;
         if (!others.isEmpty()) {

@@ -115,6 +115,7 @@ public final class PartitionSupervisor {
     host.loop()
         .execute(() -> {
           host.transport().setSaturationTest(headroom::isSaturated);
+          host.transport().setFullLinkTest(fullLinks::wasAnyLinkFull);
           endpoints.serveMethods(node);
           new EvacuationEndpoints(host, agents, evacuations, retention.copies()).serveMethods(node);
           runTick();
@@ -132,8 +133,8 @@ public final class PartitionSupervisor {
 
   private void runTick() {
     long nowMs = host.loop().monotonicMs();
-    long runningMs = evidence.recordTick(fullLinks.wasAnyLinkFull());
-    fullLinks.recordTick(listWriters());
+    long runningMs = evidence.recordTick(fullLinks.wasAnyLinkFull(), fullLinks.wasPeerLinkFull());
+    fullLinks.recordTick(listWriters(), evidence.health().state().extraTimeoutMs() > 0);
     active.runTick();
     evacuations.startEvacuations(active.listAgents(), runningMs);
     retention.runDueSteps();

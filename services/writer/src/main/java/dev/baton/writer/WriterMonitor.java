@@ -131,8 +131,10 @@ final class WriterMonitor {
         !isStarved
             && (stallMs >= timeouts.slowMs() || evidence.peers().isLate(writer))
             && (evidence.headroom().isTakeoverDeferred(writer) || evidence.loss().hasLossyLink());
-    // This node would send the stalled writer's appends over a link that is full already.
-    isDeferred |= stallMs >= timeouts.slowMs() && evidence.wasLinkFull();
+    // This node's full link delays its heartbeats, and would have to carry the writer's appends
+    // too.
+    isDeferred |=
+        (stallMs >= timeouts.slowMs() || evidence.peers().isLate(writer)) && evidence.wasLinkFull();
     // The reference costs a trial segment, so it is taken only shortly before it is needed.
     long referenceStallMs =
         isDeferred ? timeouts.maxStallMs() - timeouts.stallMs() : timeouts.slowMs();

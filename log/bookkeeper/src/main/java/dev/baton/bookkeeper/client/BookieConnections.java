@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
@@ -62,6 +63,11 @@ public final class BookieConnections implements Service {
   private final ChannelClients channels;
   private final BatchReadClient batchReads;
   private final EventLoopGroup threads;
+
+  /**
+   * Bookies ignore the entry ID of a status read. V2 matches replies by it, so each has its own.
+   */
+  private final AtomicLong statusReadCount = new AtomicLong();
 
   /** Blocks until the list of bookies has loaded. */
   public BookieConnections(String logCluster, ClusterAccess cluster) {
@@ -150,7 +156,7 @@ public final class BookieConnections implements Service {
     return readEntry(
             bookie,
             BookieStatus.LEDGER_ID,
-            0,
+            statusReadCount.getAndIncrement(),
             false,
             buffer -> Json.parse(ByteBufUtil.getBytes(buffer), BookieStatus.class))
         .thenApply(reply ->

@@ -45,6 +45,7 @@ public final class LedgerStore implements SegmentStore {
   private final BookieStates states = new BookieStates();
   private final HedgedReads reads;
   private final SendWindow window = new SendWindow();
+  private final CopyLagLimiter lagLimiter;
 
   public LedgerStore(LogCluster logCluster, ClusterAccess cluster) {
     this.logCluster = logCluster;
@@ -53,6 +54,12 @@ public final class LedgerStore implements SegmentStore {
     trims = new TrimBatcher(ledgers::trimLedgers);
     connections = new BookieConnections(logCluster.name(), cluster);
     BookieMonitor.startPolling(connections, states, cluster.zone());
+    lagLimiter =
+        new CopyLagLimiter(
+            connections.getLoop(),
+            () -> connections.listServers().stream().map(LogServerSettings.Server::name).toList(),
+            connections::readStatus,
+            window);
     reads =
         new HedgedReads(
             connections,
@@ -193,6 +200,11 @@ public final class LedgerStore implements SegmentStore {
     return ledgers
         .listLedgers()
         .thenApply(records -> records.stream().map(LedgerRecord::segment).toList());
+  }
+
+  @Override
+  public void reportFullLink() {
+    lagLimiter.reportFullLink();
   }
 
   @Override

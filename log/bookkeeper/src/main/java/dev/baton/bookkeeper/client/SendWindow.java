@@ -22,6 +22,7 @@ final class SendWindow {
   private final Queue<Append> waiting = new ArrayDeque<>();
 
   private long bytesInFlight;
+  private boolean isPaused;
 
   /**
    * Runs {@code sender}, which must not block, once it fits. It must lead to {@link #releaseBytes}.
@@ -36,8 +37,16 @@ final class SendWindow {
     sendWaiting();
   }
 
+  /** While {@code isPaused}, every append waits. */
+  synchronized void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    sendWaiting();
+  }
+
   private void sendWaiting() {
-    while (!waiting.isEmpty() && bytesInFlight + waiting.element().sizeBytes() <= MAX_BYTES) {
+    while (!isPaused
+        && !waiting.isEmpty()
+        && bytesInFlight + waiting.element().sizeBytes() <= MAX_BYTES) {
       Append append = waiting.remove();
       bytesInFlight += append.sizeBytes();
       append.sender().run();

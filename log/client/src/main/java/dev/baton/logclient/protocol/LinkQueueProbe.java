@@ -2,6 +2,7 @@ package dev.baton.logclient.protocol;
 
 import dev.baton.common.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -29,6 +30,7 @@ public final class LinkQueueProbe {
   private final Supplier<CompletableFuture<?>> loopbackPinger;
   private final LongSupplier idleRoundTripMs;
   private boolean isPinging;
+  private CompletableFuture<Long> loopbackMs = new CompletableFuture<>();
   private long sentMs = Long.MIN_VALUE / 2;
   private long replyMs = Long.MIN_VALUE / 2;
 
@@ -56,8 +58,7 @@ public final class LinkQueueProbe {
       isPinging = true;
       sentMs = nowMs;
       long minLateMs = idleRoundTripMs.getAsLong() + MIN_QUEUE_DELAY_MS;
-      CompletableFuture<Long> loopbackMs =
-          loopbackPinger.get().thenApply(_ -> loop.monotonicMs() - nowMs);
+      loopbackMs = loopbackPinger.get().thenApply(_ -> loop.monotonicMs() - nowMs);
       loop.onCompletion(
           pinger
               .get()
@@ -68,6 +69,16 @@ public final class LinkQueueProbe {
           _ -> recordPing(false));
     }
     return Integer.bitCount(lateBits) >= MIN_LATE_PING_COUNT;
+  }
+
+  /** Returns whether the latest ping is still unanswered, and lack of CPU does not explain that. */
+  public boolean isPingOverdue() {
+    return isPinging
+        && loopbackMs.state() == Future.State.SUCCESS
+        && loop.monotonicMs() - sentMs
+            >= idleRoundTripMs.getAsLong()
+                + LATE_APPEND_MS
+                + LOOPBACK_FACTOR * loopbackMs.resultNow();
   }
 
   private void recordPing(boolean isLate) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -50,6 +51,7 @@ public final class WriterTransport {
   private final Map<RpcMethod<?, ?>, Function<?, ?>> localHandlers = new HashMap<>();
   private @Nullable String localNode;
   private Predicate<String> isSaturated = _ -> false;
+  private BooleanSupplier isLinkFull = () -> false;
 
   /**
    * Blocks until the node registry has loaded.
@@ -75,6 +77,11 @@ public final class WriterTransport {
   /** Sets the test of a node's name for lack of CPU, which no relay cures. */
   public void setSaturationTest(Predicate<String> isSaturated) {
     this.isSaturated = isSaturated;
+  }
+
+  /** Sets the test for a full link of this node, which the path to any relay crosses too. */
+  public void setFullLinkTest(BooleanSupplier isLinkFull) {
+    this.isLinkFull = isLinkFull;
   }
 
   /** To be called twice a second. Returns the round trip to the fastest other zone. */
@@ -174,7 +181,7 @@ public final class WriterTransport {
   /** A relay spends its own CPU, and the change of path that of both ends, so load defers it. */
   private List<String> listRelays(String target, long searchMs) {
     boolean isUrgent = searchMs >= WIDE_SEARCH_DELAY_MS;
-    if (!isUrgent && isEitherSaturated(target)) {
+    if (!isUrgent && (isEitherSaturated(target) || isLinkFull.getAsBoolean())) {
       return List.of();
     }
     List<String> standbys = new ArrayList<>(isUrgent ? standbysByWriter.apply(target) : List.of());

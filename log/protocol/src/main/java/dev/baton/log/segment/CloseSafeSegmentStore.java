@@ -86,6 +86,15 @@ public final class CloseSafeSegmentStore implements SegmentStore {
   }
 
   @Override
+  public void reportFullLink() {
+    var _ =
+        guardCall(() -> {
+          store.reportFullLink();
+          return CompletableFuture.allOf();
+        });
+  }
+
+  @Override
   public CompletableFuture<List<HealthCheck>> checkHealth() {
     return guardCall(store::checkHealth);
   }

@@ -83,6 +83,12 @@ public interface SegmentStore extends Service {
    */
   default void replaceClientProperties(Map<String, String> properties) {}
 
+  /**
+   * Reports that load fills this process's link, now and for about a second. A client that sends
+   * every copy itself must then keep the copy that no ack awaits from falling behind.
+   */
+  default void reportFullLink() {}
+
   /** Checks zones, reachability, durability settings and free space. */
   CompletableFuture<List<HealthCheck>> checkHealth();
 

@@ -124,6 +124,55 @@ class FullLinkTest {
     assertThat(listCurrentSegments()).map(Segment::writer).doesNotContain("ingest-1");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN"})
+  void smallEnvironmentsKeepTheBoundIfALogClusterFailsDuringASurge(Fault fault) {
+    startSteadyLoad(1.5);
+    sendBatches(STEADY_INTERVAL_MS / 2, 15_000);
+
+    cluster.getLogCluster("blue").setFault(fault);
+
+    assertThat(measureLongestHoldMs(cluster.ingestNames())).isLessThanOrEqualTo(5_000);
+  }
+
+  @Test
+  void smallEnvironmentsKeepTheBoundIfANodeFreezesDuringASurge() {
+    startSteadyLoad(1.5);
+    sendBatches(STEADY_INTERVAL_MS / 2, 15_000);
+
+    cluster.getNode("ingest-1").process().pause(60_000);
+
+    assertThat(measureLongestHoldMs(List.of("ingest-0", "ingest-2"))).isLessThanOrEqualTo(5_000);
+  }
+
+  /** Continues the surge, and probes each partition once a second from its own environment. */
+  private long measureLongestHoldMs(List<String> entryNodes) {
+    List<History.Submission> probes = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        probes.add(workload.history().createSubmission(partition, 100 + partition, 30));
+        sendUntilAcked(probes.getLast(), entryNodes);
+        sendBatches(entryNodes, STEADY_INTERVAL_MS / 2, 1_000 / PARTITION_COUNT);
+      }
+    }
+    sendBatches(entryNodes, STEADY_INTERVAL_MS / 2, 6_000);
+    return probes.stream()
+        .mapToLong(probe -> Math.min(probe.ackedMs, simulation.nowMs()) - probe.firstSentMs)
+        .max()
+        .orElseThrow();
+  }
+
+  private void sendUntilAcked(History.Submission probe, List<String> entryNodes) {
+    workload
+        .history()
+        .resendBatch(cluster.getNode(simulation.drawElement(entryNodes)).log(), probe)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            sendUntilAcked(probe, entryNodes);
+          }
+        });
+  }
+
   private List<Segment> listCurrentSegments() {
     return IntStream.range(0, PARTITION_COUNT).mapToObj(cluster::getCurrentSegment).toList();
   }
@@ -151,8 +200,12 @@ class FullLinkTest {
   }
 
   private void sendBatches(int intervalMs, int durationMs) {
+    sendBatches(cluster.ingestNames(), intervalMs, durationMs);
+  }
+
+  private void sendBatches(List<String> entryNodes, int intervalMs, int durationMs) {
     for (int index = 0; index < durationMs / intervalMs; index++) {
-      PartitionedLog log = cluster.getNode(simulation.drawElement(cluster.ingestNames())).log();
+      PartitionedLog log = cluster.getNode(simulation.drawElement(entryNodes)).log();
       workload
           .history()
           .sendNewBatch(log, simulation.random().nextInt(PARTITION_COUNT), BATCH_BYTES);
