@@ -41,9 +41,31 @@ In all these runs, the lossy ingest node passed `/readyz` for 4 to 12 s, and the
 **Cost.** Six more connections and 5 pings a second between ingest nodes that share a partition. A reset bookie must repair the entries that were queued. Without Linux's epoll, loss is not measured.
 
 **Tests.** `LossyControllerDetectorTest` and `MetadataEnsembleTest.followersThatAvoidTheirLeaderElectOneOfThemselves` for the first cause; `PacketLossTest`, `LossSamplerTest` and
-`FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. No test covers the reset itself, or the fourth cause.
+`FailoverClientTest` for the second; `PendingPollsTest` for the decision of the third. `LossyChannelResetTest` covers the reset, and `ExcludingElectionTest` the fourth and fifth causes.
 
-## history-1 remains open
+## The fifth cause: slow elections
 
-At 7caa6220 the reproducer failed two of three runs, with holds of 6.1 and 7.6 s; the third passed eight rounds. The loss was detected in time, but the election
-took 3.2 and 3.7 s. An unconfirmed guess: the healthy controllers' election connection is still in TCP backoff until `ReconnectingElection` closes it after 3 s.
+At 7caa6220 the reproducer failed two of three runs, with holds of 6.1 and 7.6 s. The loss was detected in time, but the election took over 3 s.
+
+**A wrong guess** was that the healthy controllers' connection was still in TCP's backoff. ZooKeeper's debug log showed that they exchanged their votes within 5 ms.
+
+**Cause.** ZooKeeper ends an election after 200 ms without a better vote, and does not check the sender of a vote in that time. The lossy leader has the latest transaction, so
+each of its ignored votes restarted the wait. The two healthy members then finished at different times: the follower gave up connecting after 240 ms and excluded its new leader too,
+which waited 2 s for a follower. In a run of six rounds, four elections took over 2 s, and three rounds broke the bound (5.6, 6.7 and 8.1 s).
+
+**Fix.** `ExcludingElection` drops those votes before ZooKeeper sees them, and only one member is excluded at a time. It replaces a private queue by reflection; `ExcludingElectionTest` fails if an upgrade of ZooKeeper changes that.
+
+## Seeds and leads
+
+A sweep of `PacketLossTest` over 1,000 seeds broke the bound with 364, 437 and 758. One of the lossy node's links delivered no reply for seconds, which looks like a cut, so only one zone reported the loss, and
+the standby in that zone was not the first. The lossy node itself had found both links early. `PeerLoss` now accepts its report if the link between the other two zones is intact. The 1,000 seeds then passed. Any change of the simulation
+redraws such seeds, so `PacketLossTest.writerIsReplacedOnItsOwnReportOfLossToTwoZones` scripts the report.
+
+A model that read the earlier fixes left five leads.
+
+| Lead | Result |
+| --- | --- |
+| Loss on one link defers the takeover or evacuation for a second fault | It does, but within the bound (`PacketLossTest.lossOnOneLink...`, which passed unchanged). |
+| The bookie reset counts the retransmissions of a connection's whole life | True. `LossyChannelReset` counts those of the last 15 to 30 s. |
+| `LeaderMover` does not retry a failed election when it restores the order | Kafka's controller elects the preferred leaders every 30 s (`BrokerSettings`). From the code only. |
+| A reader that starts during a cut of its link to the log never hedges | Its read fails after 5 s, and it then reads from the writer (`PartialFailureTest.readerThatStartsWhileCutOff...`, which passed unchanged). |

@@ -7,10 +7,8 @@ import dev.baton.common.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.DataTree;
@@ -46,11 +44,6 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   private record Avoidance(long memberId, long endMs) {}
 
-  /** Leaves ZooKeeper's election loop, which has no other way to withdraw a vote. */
-  private static final class WithdrawnVoteException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final MemberStateFile stateFile;
   private final VotingGuard guard;
   private final DurableSnapshotLog storage;
@@ -59,7 +52,6 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private volatile boolean hasResigned;
   private volatile Avoidance avoidance = new Avoidance(0, Long.MIN_VALUE);
   private long electionStartMs;
-  private boolean isVoting;
   private long lostLeaderId;
   private long exclusionEndMs = Long.MIN_VALUE;
 
@@ -204,26 +196,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
     super.setZabState(state);
   }
 
-  /**
-   * Makes an election ignore the votes of the leader that was just lost. After a one-way cut it can
-   * still send, and would win although nobody can connect to it. The quorum's size is unchanged.
-   */
   @Override
-  public synchronized Set<Long> getCurrentAndNextConfigVoters() {
-    Set<Long> voters = new HashSet<>(super.getCurrentAndNextConfigVoters());
-    if (equals(Thread.currentThread()) && getPeerState() == ServerState.LOOKING) {
-      long nowMs = ThreadEventLoop.readMonotonicMs();
-      if (nowMs < exclusionEndMs) {
-        voters.remove(lostLeaderId);
-      }
-      voters.removeIf(this::isAvoided);
-      if (isVoting
-          && getElectionAlg() instanceof FastLeaderElection election
-          && isAvoided(election.getVote().getId())) {
-        throw new WithdrawnVoteException();
-      }
-    }
-    return voters;
+  protected synchronized Election createElectionAlgorithm(int type) {
+    return new ExcludingElection(
+        this, (FastLeaderElection) super.createElectionAlgorithm(type), this::isExcluded);
   }
 
   @Override
@@ -243,8 +219,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
     electionStartMs = ThreadEventLoop.readMonotonicMs();
     Election election =
-        new ReconnectingElection(
-            withVoteWithdrawal(super.makeLEStrategy()), getQuorumCnxManager()::softHalt);
+        new ReconnectingElection(super.makeLEStrategy(), getQuorumCnxManager()::softHalt);
     return guard.isVerified()
         ? election
         : new Election() {
@@ -260,43 +235,17 @@ final class GuardedQuorumPeer extends QuorumPeer {
         };
   }
 
-  private boolean isAvoided(long memberId) {
-    Avoidance current = avoidance;
-    return memberId == current.memberId()
-        && ThreadEventLoop.readMonotonicMs()
-            < Math.min(current.endMs(), electionStartMs + AVOIDANCE_MS);
-  }
-
   /**
-   * Starts a new round if this member voted for another before it began to avoid it. The third
-   * would ignore that vote until the avoidance ends, and then both would elect the avoided member.
+   * Excludes the avoided member, or else the leader that was just lost. After a one-way cut that
+   * can still send, and would win although nobody can connect to it. Excluding two leaves no
+   * quorum.
    */
-  private Election withVoteWithdrawal(Election election) {
-    return new Election() {
-      @Override
-      public @Nullable Vote lookForLeader() throws InterruptedException {
-        while (true) {
-          isVoting = true;
-          try {
-            Vote vote = election.lookForLeader();
-            if (vote == null || !isAvoided(vote.getId())) {
-              return vote;
-            }
-            setPeerState(ServerState.LOOKING);
-          } catch (WithdrawnVoteException _) {
-            // The state is still LOOKING.
-          } finally {
-            isVoting = false;
-          }
-          LOG.info("Withdrawing the vote for the avoided member {}", avoidance.memberId());
-        }
-      }
-
-      @Override
-      public void shutdown() {
-        election.shutdown();
-      }
-    };
+  private boolean isExcluded(long memberId) {
+    Avoidance current = avoidance;
+    long nowMs = ThreadEventLoop.readMonotonicMs();
+    return nowMs < Math.min(current.endMs(), electionStartMs + AVOIDANCE_MS)
+        ? memberId == current.memberId()
+        : memberId == lostLeaderId && nowMs < exclusionEndMs;
   }
 
   /** Returns null after a shutdown, as ZooKeeper's own election does. */
