@@ -31,6 +31,7 @@ public final class LossProbe {
 
   private static final long TIMEOUT_MS = 4_000;
   private static final long REPORT_VALIDITY_MS = 1_000;
+  private static final long LOSSY_REPORT_VALIDITY_MS = 2_500;
 
   record Reply(List<String> lossyPeers) {}
 
@@ -95,6 +96,14 @@ public final class LossProbe {
   public List<String> getLatestReport(String name) {
     Peer peer = peers.get(name);
     return peer == null ? List.of() : peer.report.lossyPeers();
+  }
+
+  /** Like {@link #findReport}, but also over a lossy link, whose replies are older. */
+  public List<String> getRecentReport(String name) {
+    Peer peer = peers.get(name);
+    return peer != null && monotonicMs.getAsLong() - peer.report.sentMs() < LOSSY_REPORT_VALIDITY_MS
+        ? peer.report.lossyPeers()
+        : List.of();
   }
 
   /** Returns the peers that answer over an intact link, and report heavy loss to {@code name}. */

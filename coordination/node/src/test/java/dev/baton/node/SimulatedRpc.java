@@ -1,5 +1,7 @@
 package dev.baton.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.common.Endpoint;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.simulation.SimulatedNetwork;
@@ -63,6 +65,11 @@ public final class SimulatedRpc {
     Server server = new Server(process, new HashMap<>());
     servers.put(process.name(), server);
     return server;
+  }
+
+  /** Returns the port of {@code host}, on which a test can replace a handler. */
+  public RpcRouter getRouter(String host) {
+    return requireNonNull(servers.get(host));
   }
 
   /** Returns a client that, unlike the real one, may deliver a request twice. */

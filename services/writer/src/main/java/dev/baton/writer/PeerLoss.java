@@ -38,7 +38,12 @@ final class PeerLoss {
     }
     probe.pingPeers(nodeNames);
     List<String> lossyPeers = probe.listLossyPeers();
-    lossyNodes = lossyPeers.stream().filter(this::isReportedFromAnotherZone).toList();
+    lossyNodes =
+        nodeNames.stream()
+            .filter(name ->
+                (lossyPeers.contains(name) && isReportedFromAnotherZone(name))
+                    || reportsBothOtherZones(name, nodeNames))
+            .toList();
     isThisNodeLossy = lossyPeers.stream().map(host::getZone).distinct().count() > 1;
     readinessProblems =
         lossyPeers.stream().filter(this::reportsOnlyThisZone).map(host::getZone).distinct().count()
@@ -51,7 +56,7 @@ final class PeerLoss {
                 .anyMatch(name -> !probe.findReport(name).orElse(List.of()).isEmpty());
   }
 
-  /** Returns whether both this node and one of another zone lose packets to {@code nodeName}. */
+  /** Returns whether {@code nodeName} loses packets to two zones, whose own link is intact. */
   boolean isNodeLossy(String nodeName) {
     return lossyNodes.contains(nodeName);
   }
@@ -77,6 +82,26 @@ final class PeerLoss {
         .distinct()
         .toList()
         .equals(List.of(host.getZone(host.nodeName())));
+  }
+
+  /**
+   * A link on which no reply arrives for seconds looks like a cut from this end, so the peer's own
+   * finding counts too.
+   */
+  private boolean reportsBothOtherZones(String peer, Set<String> nodeNames) {
+    String ownZone = host.getZone(host.nodeName());
+    List<String> zones =
+        probe.getRecentReport(peer).stream()
+            .map(host::getZone)
+            .filter(zone -> !zone.equals(host.getZone(peer)))
+            .distinct()
+            .toList();
+    return zones.size() > 1
+        && nodeNames.stream()
+            .filter(
+                name -> zones.contains(host.getZone(name)) && !host.getZone(name).equals(ownZone))
+            .flatMap(name -> probe.findReport(name).stream())
+            .anyMatch(report -> report.stream().map(host::getZone).noneMatch(ownZone::equals));
   }
 
   private boolean isReportedFromAnotherZone(String nodeName) {

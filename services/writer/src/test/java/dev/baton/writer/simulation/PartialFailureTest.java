@@ -141,6 +141,26 @@ class PartialFailureTest {
   }
 
   @Test
+  void readerThatStartsWhileCutOffFromTheLogCatchesUp() {
+    Scenario.runScript(scenario -> {
+      scenario.workload.startProducers(List.of("ingest-1"), 200);
+      scenario.workload.consumers().forEach(consumer -> consumer.setCommitProbability(0));
+      scenario.simulation.advanceTime(3_000);
+      Checkpoint start = scenario.getWriterStatus().confirmed();
+      scenario.network.cutLink("reader-0", "blue");
+      scenario.simulation.advanceTime(20_000);
+      SimulatedCluster.Node reader = scenario.cluster.getNode("reader-0");
+      AtomicLong freshAsOfMs = new AtomicLong();
+
+      trackFreshness(reader, reader.log().openCursor(Scenario.PARTITION, start), freshAsOfMs);
+      scenario.simulation.advanceTime(10_000);
+
+      assertThat(scenario.simulation.nowMs() - freshAsOfMs.get()).isLessThan(4_000);
+      scenario.network.healLinks();
+    });
+  }
+
+  @Test
   void linkThatLosesPacketsIsRelayedUntilTheLossEnds() {
     Scenario.runScript(scenario -> {
       scenario.workload.startProducers(List.of("ingest-1"), 200);
