@@ -30,14 +30,13 @@ import org.apache.bookkeeper.tls.SecurityHandlerFactory;
  */
 class ChannelClients extends BookieClientImpl {
   private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 1_024;
-  private static final int MIN_LOSSY_RETRANSMISSION_COUNT = 3;
 
   private final ClientConfiguration configuration;
   private final EventLoopGroup threads;
   private final OrderedExecutor workers;
   private final BookKeeper client;
   private final ClientAuthentication authentication = new ClientAuthentication();
-  private final Map<EpollSocketChannel, String> bookiesByChannel = new ConcurrentHashMap<>();
+  private final Map<LossyChannelReset, String> bookiesByChannel = new ConcurrentHashMap<>();
 
   ChannelClients(
       ClientConfiguration configuration,
@@ -82,23 +81,15 @@ class ChannelClients extends BookieClientImpl {
   }
 
   /**
-   * Closes the connections to {@code bookie} that have lost packets, and discards their queues.
+   * Closes the connections to {@code bookie} that recently lost packets, and discards their queues.
    * Congestion control can keep such a connection at some kB/s long after the loss has ended.
    */
   void resetLossyConnections(String bookie) {
-    bookiesByChannel.forEach((channel, name) -> {
+    bookiesByChannel.forEach((reset, name) -> {
       if (name.equals(bookie)) {
-        channel.eventLoop().execute(() -> resetIfLossy(channel));
+        reset.resetIfLossy();
       }
     });
-  }
-
-  private static void resetIfLossy(EpollSocketChannel channel) {
-    if (channel.isActive() && channel.tcpInfo().totalRetrans() >= MIN_LOSSY_RETRANSMISSION_COUNT) {
-      channel.config().setSoLinger(0);
-      // The first context bypasses TLS, whose closing message would wait behind the queue.
-      channel.pipeline().firstContext().close();
-    }
   }
 
   /** Runs on a network thread, before BookKeeper handles {@code reply}. */
@@ -134,8 +125,10 @@ class ChannelClients extends BookieClientImpl {
       @Override
       public void handlerAdded(ChannelHandlerContext context) {
         if (context.channel() instanceof EpollSocketChannel socket) {
-          bookiesByChannel.put(socket, bookie.getId());
-          socket.closeFuture().addListener(_ -> bookiesByChannel.remove(socket));
+          LossyChannelReset reset =
+              new LossyChannelReset(socket, () -> socket.tcpInfo().totalRetrans());
+          bookiesByChannel.put(reset, bookie.getId());
+          socket.closeFuture().addListener(_ -> bookiesByChannel.remove(reset));
         }
         // By default, a large reply is copied again whenever it outgrows its buffer.
         context
