@@ -24,6 +24,7 @@ final class ClientHealth {
   private final MetadataStore metadata;
   private final WriterTransport transport;
   private final LongSupplier batchWaitMs;
+  private final TimerLatenessMeter timers;
   private volatile long latencyMs;
   private volatile long lastSampleMs;
   private volatile long recoveryEndMs = Long.MIN_VALUE;
@@ -38,7 +39,11 @@ final class ClientHealth {
     this.transport = transport;
     this.batchWaitMs = batchWaitMs;
     this.lastSampleMs = loop.monotonicMs();
-    loop.execute(this::takeSample);
+    this.timers = new TimerLatenessMeter(loop);
+    loop.execute(() -> {
+      timers.scheduleSample();
+      takeSample();
+    });
   }
 
   void reportTo(NodeHealth health) {
@@ -94,6 +99,7 @@ final class ClientHealth {
 
   private void takeSample() {
     if (isClosed) {
+      timers.close();
       return;
     }
     long nowMs = loop.monotonicMs();
@@ -103,7 +109,7 @@ final class ClientHealth {
     lastSampleMs = nowMs;
     long roundTripMs = transport.pingZones();
     long waitMs = batchWaitMs.getAsLong();
-    latencyMs = Math.max(roundTripMs, waitMs);
+    latencyMs = Math.max(Math.max(roundTripMs, waitMs), timers.getLatenessMs());
     if (hasLinkFailed(roundTripMs, waitMs)) {
       linkFaultEndMs = nowMs + RECOVERY_MS;
     }
