@@ -116,6 +116,9 @@ final class TakeoverPolicy {
     if (writer.isLossy()) {
       return new Classification(Symptom.LOSSY, true);
     }
+    if (isStalledAndSilent(timeouts, writer, local, extraMs)) {
+      return new Classification(Symptom.STALLED, true);
+    }
     if (writer.nodeState() == PeerFailureDetector.State.SUSPECTED
         && !writer.hasReplacedThisNode()) {
       long timeoutMs =
@@ -136,7 +139,7 @@ final class TakeoverPolicy {
               writer.unchangedLogMs() >= timeouts.noAppendMs() + local.health().extraTimeoutMs());
     }
     if (writer.stallMs() >= timeouts.slowMs()) {
-      long timeoutMs = Math.max(timeouts.stallMs() + extraMs, OUTLIER_FACTOR * local.appendMs());
+      long timeoutMs = computeStallTimeoutMs(timeouts, local, extraMs);
       // A writer that shared this node's pause reopens its segments itself, beside the backlog.
       boolean isDeferred = writer.isDeferred() || local.health() instanceof LocalHealth.Resuming;
       long minStallMs =
@@ -150,6 +153,21 @@ final class TakeoverPolicy {
     return writer.nodeState() == PeerFailureDetector.State.SLOW
         ? new Classification(Symptom.UNRESPONSIVE, false)
         : Classification.WORKING;
+  }
+
+  /** A stall and the silence that follows it hold the same batches, so they share one deferral. */
+  private static boolean isStalledAndSilent(
+      FailoverTimeouts timeouts, WriterEvidence writer, LocalEvidence local, long extraMs) {
+    return writer.replyDelayMs() >= timeouts.slowMs()
+        && writer.stallMs() >= computeStallTimeoutMs(timeouts, local, extraMs)
+        && writer.stallMs() + writer.replyDelayMs() >= timeouts.maxStallMs()
+        && !writer.hasReplacedThisNode()
+        && !(local.health() instanceof LocalHealth.Resuming);
+  }
+
+  private static long computeStallTimeoutMs(
+      FailoverTimeouts timeouts, LocalEvidence local, long extraMs) {
+    return Math.max(timeouts.stallMs() + extraMs, OUTLIER_FACTOR * local.appendMs());
   }
 
   private static boolean isUnresponsiveSincePause(

@@ -26,6 +26,8 @@ final class WriterMonitor {
   private Classification classification = Classification.WORKING;
   private long epochStartMs;
   private long lastProgressMs;
+  private long lastReplyMs;
+  private long writerResumeMs;
   private long stallMs;
   private boolean isWriterStopping;
   private boolean hasLostPartition;
@@ -86,6 +88,10 @@ final class WriterMonitor {
   /** Takes a reply of the writer's node. {@code isInSync}: this node now has the whole state. */
   void recordHeartbeat(HeartbeatReply reply, long roundTripMs, boolean isInSync) {
     long nowMs = readClockMs();
+    if (isFirstReplyAfterSharedPause(nowMs - lastReplyMs)) {
+      writerResumeMs = nowMs;
+    }
+    lastReplyMs = nowMs;
     if (reply.delta() != null) {
       // A batch waits for both. A slow link alone is a matter for the relays.
       boolean isAppendLate = reply.appendAgeMs() >= timeouts.slowMs();
@@ -94,7 +100,10 @@ final class WriterMonitor {
       lastProgressMs = nowMs - evidence.health().excludePause(waitMs);
       hasWriterReplacedThisNode = false;
     }
-    stallMs = nowMs - lastProgressMs - (reply.delta() == null ? roundTripMs : 0);
+    stallMs =
+        nowMs
+            - Math.max(writerResumeMs, lastProgressMs)
+            - (reply.delta() == null ? roundTripMs : 0);
     if (reply.isStopping() && !isWriterStopping) {
       inSyncSinceMs = OptionalLong.empty();
     }
@@ -138,13 +147,16 @@ final class WriterMonitor {
     // The reference costs a trial segment, so it is taken only shortly before it is needed.
     long referenceStallMs =
         isDeferred ? timeouts.maxStallMs() - timeouts.stallMs() : timeouts.slowMs();
+    long replyDelayMs =
+        Math.min(evidence.peers().measureReplyDelayMs(writer), readClockMs() - epochStartMs);
+    boolean needsReference =
+        stallMs >= timeouts.slowMs() && stallMs + replyDelayMs >= referenceStallMs;
     classification =
         TakeoverPolicy.classifyWriter(
             timeouts,
             new TakeoverPolicy.WriterEvidence(
                 evidence.peers().getState(writer),
-                Math.min(
-                    evidence.peers().measureReplyDelayMs(writer), readClockMs() - epochStartMs),
+                replyDelayMs,
                 hasWriterReplacedThisNode && !hasWorkingRelays(),
                 stallMs,
                 logProbe.getUnchangedMs(),
@@ -154,7 +166,7 @@ final class WriterMonitor {
             new TakeoverPolicy.LocalEvidence(
                 getLocalState(),
                 evidence.metadata().measureRoundTripMs(),
-                stallMs >= referenceStallMs ? measureOwnAppendMs() : 0));
+                needsReference ? measureOwnAppendMs() : 0));
     failedSinceMs = trackCondition(failedSinceMs, classification.hasFailed());
     if (!evidence.peers().getState(writer).isResponsive()) {
       inSyncSinceMs = OptionalLong.empty();
@@ -184,6 +196,12 @@ final class WriterMonitor {
     return classification.hasFailed()
         ? Optional.of(Acquisition.TAKE_OVER).filter(_ -> isTakeoverDue())
         : Optional.of(Acquisition.RECEIVE).filter(_ -> isMoveDue());
+  }
+
+  /** If so, the writer's pause has only now ended, and its append age includes that pause. */
+  private boolean isFirstReplyAfterSharedPause(long silenceMs) {
+    return evidence.health().state() instanceof LocalHealth.Resuming(long elapsedMs)
+        && silenceMs >= Math.max(timeouts.replyTimeoutMs(), elapsedMs - timeouts.slowMs());
   }
 
   /** A node that loses packets to both other zones finds their writers slow. */

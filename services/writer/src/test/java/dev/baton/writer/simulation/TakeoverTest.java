@@ -8,11 +8,13 @@ import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentStore;
+import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.Headroom;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -241,6 +243,44 @@ class TakeoverTest {
               node -> scenario.getProcess(node).pause(node.equals("ingest-0") ? 35_000 : 30_000));
       scenario.simulation.advanceTime(45_000);
       assertThat(scenario.getRoute().segments()).map(Segment::writer).containsOnly("ingest-0");
+    });
+  }
+
+  @Test
+  void appendAgeExcludesTheWritersLongerPause() {
+    Scenario.runScript(scenario -> {
+      scenario.setFault("blue", SimulatedLogCluster.Fault.FROZEN);
+      scenario.sendBatch("ingest-0", 100);
+      scenario.simulation.advanceTime(50);
+      scenario
+          .cluster
+          .ingestNames()
+          .forEach(
+              node -> scenario.getProcess(node).pause(node.equals("ingest-0") ? 35_000 : 30_000));
+      scenario.simulation.advanceTime(29_000);
+      scenario.setFault("blue", SimulatedLogCluster.Fault.NONE);
+      scenario.simulation.advanceTime(5_900);
+      // The writer answers heartbeats before it has reopened its segment.
+      scenario.network.stallLink("ingest-0", "blue", 600);
+      scenario.simulation.advanceTime(10_000);
+      assertThat(scenario.getRoute().segments()).map(Segment::writer).containsOnly("ingest-0");
+    });
+  }
+
+  @Test
+  void saturatedWriterThatStallsAndThenStopsIsReplacedWithinTheBound() {
+    Scenario.runScript(scenario -> {
+      scenario
+          .cluster
+          .ingestNames()
+          .forEach(node ->
+              scenario.cluster.getNode(node).health().setHeadroom(new Headroom(4, 5, 80, 30)));
+      scenario.simulation.advanceTime(3_000);
+      scenario.network.cutLink("ingest-0", "blue");
+      scenario.network.cutLink("ingest-0", "green");
+      scenario.simulation.schedule(2_900, () -> scenario.getProcess("ingest-0").pause(5_000));
+      scenario.appendBatch("ingest-1");
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(4_000);
     });
   }
 

@@ -1,0 +1,13 @@
+# Two rare seeds: a needless takeover, and a late one
+
+Found by a model that ran the simulations with 1,000 seeds each.
+
+**A needless takeover** (`TakeoverTest.lateHeartbeatsAfterPauseOfAllNodesCauseNoTakeover`, seed 326). All nodes paused, the writer 5 s longer than its standbys. Its first reply carried an append age that
+included its pause. A standby subtracted only its own, and found a stall of 5 s. A stall now starts no earlier than the first reply after a shared pause.
+
+**A late takeover** (`SaturationSimulationTest`, one machine, seed 511). A saturated writer has 3 s for a stall, and 2 s for a heartbeat. One that crashed after a stall of 2.9 s got both, and a batch waited 5.3 s.
+`TakeoverPolicy` now adds the silence to the stall.
+
+**Cost.** A writer that stays stalled after a shared pause has 3 s from its first reply.
+
+**Tests.** `TakeoverTest.appendAgeExcludesTheWritersLongerPause` and `saturatedWriterThatStallsAndThenStopsIsReplacedWithinTheBound`. Each failed with 4 of 4 seeds before its fix.
