@@ -1,11 +1,10 @@
-# K45, O7, K53, K54: Time bounds that were not repeated or not tried
+# K45, K53, K54, K58: Time bounds that were not repeated or not changed
 
 Models testing the time bounds reported these. Nothing was changed for them.
 
 | Lead | Result |
 | --- | --- |
 | One slow machine (K45): exporters that keep their connection once waited 8.3 s | Not repeated. In one run at 110,000 events/s, with 60% of one zone's CPU taken for 30 s, the longest wait was 3.4 s. Closing the connection with each 429 should shorten it, but would add a handshake to every refusal of a saturated node. |
-| A node that runs for 40 ms in every 700 kept 1 to 3 partitions for 11 to 26 s (O7) | Not tried. |
-| After a power loss in all zones, ingest nodes pass `/readyz` 5 to 7 s before they ack | Not tried. They answer a retryable 503, and no other node could serve. Waiting for writers would also keep every node unready while only some partitions have lost their log cluster. |
-| Large bodies add their decoding to the bound (K53); 3 of 800,000 attempts got no answer (K54) | Not tried. |
-| A query node stayed demoted for 48 s (K58) | Not tried. A recurring fault doubles the term, and a connection can stay slow after packet loss (`bug-lossy-leader-zone.md`). |
+| Large bodies add their decoding to the bound (K53) | The node is working on the request then, and refuses nothing. Without the extension such a request was refused at every attempt (`bugs-ingest.md`). |
+| 3 of 800,000 attempts got no answer (K54) | Not repeated, but only on one machine at 20,000 events/s: `baton load` counted no unanswered attempt among 42,655 batches. |
+| A query node stayed demoted for 48 s after its fault (K58) | Not repeated. Under recurring packet loss, query nodes were demoted for 15 to 16 s, and for 31 s the second time, as documented. A third term lasts 60 s. |

@@ -80,6 +80,7 @@ final class PartitionAgent {
   private long droppedIdCount;
   private Optional<Tail> finalTail = Optional.empty();
 
+  private boolean hasFoundWriter;
   private int failureCount;
   private long nextAttemptMs = Long.MIN_VALUE;
 
@@ -149,6 +150,11 @@ final class PartitionAgent {
     return !isStandby() || isCandidate() || getOwnership().writer().equals(host.nodeName());
   }
 
+  /** Returns whether no writer has run since this node's start, as far as a candidate knows. */
+  boolean isAwaitingFirstWriter() {
+    return isCandidate() && !hasFoundWriter;
+  }
+
   boolean isSecondStandby() {
     return isStandby()
         && monitor.getOwnIndex() > 1
@@ -216,6 +222,7 @@ final class PartitionAgent {
       return;
     }
     StateDelta delta = reply.delta();
+    hasFoundWriter |= delta != null;
     boolean isInSync = false;
     if (delta != null && isStandby() && request.fromIndex() <= state.window().endIndex()) {
       state.applyDelta(delta);
@@ -330,6 +337,7 @@ final class PartitionAgent {
             new WindowShares(state, host.writers().limits().maxIdCountPerNode()));
     phaseNumber++;
     evacuator.setWriter(writer);
+    hasFoundWriter = true;
     failureCount = 0;
     host.directory().offerSegment(segment.segment());
     if (action == Acquisition.RECEIVE) {

@@ -34,6 +34,9 @@ public final class PartitionSupervisor {
 
   private static final long STOP_PROGRESS_TIMEOUT_MS = 4_000;
 
+  /** A partition whose log cluster is down must not keep every node unready. */
+  private static final long FIRST_WRITER_TIMEOUT_MS = 10_000;
+
   private record Status(
       List<PartitionStatus> writing, List<String> problems, long idCount, long retainedBytes) {}
 
@@ -55,6 +58,7 @@ public final class PartitionSupervisor {
   private volatile List<NodeCondition> conditions = List.of();
   private long tickCount;
 
+  private boolean hasFoundWriters;
   private boolean isStopping;
   private long ownedCountWhileStopping = Long.MAX_VALUE;
   private long stopDeadlineMs;
@@ -212,6 +216,12 @@ public final class PartitionSupervisor {
     }
     if (unroutedCount > 0) {
       problems.add(unroutedCount + " partitions have no route yet");
+    } else if (tickCount * TIMEOUTS.tickMs() < FIRST_WRITER_TIMEOUT_MS && !hasFoundWriters) {
+      long awaitingCount = agents.stream().filter(PartitionAgent::isAwaitingFirstWriter).count();
+      hasFoundWriters = awaitingCount == 0;
+      if (!hasFoundWriters) {
+        problems.add(awaitingCount + " partitions have no writer yet");
+      }
     }
     status =
         new Status(statuses, problems, idCount, host.writers().retainedRecords().retainedBytes());

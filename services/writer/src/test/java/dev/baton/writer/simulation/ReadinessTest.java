@@ -3,6 +3,7 @@ package dev.baton.writer.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.simulation.Impairment;
+import dev.baton.log.simulation.SimulatedLogCluster.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,45 @@ class ReadinessTest {
       scenario.simulation.advanceTime(4_000);
       assertThat(listUnreadyNodes(scenario)).isEmpty();
     });
+  }
+
+  @Test
+  void restartedNodesAreUnreadyUntilAWriterRuns() {
+    Scenario.runScript(scenario -> {
+      restartAllWithoutLog(scenario);
+      scenario.simulation.advanceTime(5_000);
+      assertThat(listProblems(scenario))
+          .hasSize(scenario.cluster.ingestNames().size())
+          .allMatch(problem -> problem.endsWith("partitions have no writer yet"));
+
+      SimulatedCluster.LOG_CLUSTERS.forEach(name -> scenario.setFault(name, Fault.NONE));
+      scenario.appendBatch("ingest-1");
+      scenario.simulation.advanceTime(1_000);
+      assertThat(listProblems(scenario)).isEmpty();
+    });
+  }
+
+  @Test
+  void partitionWithoutALogClusterDelaysReadinessOnlyForTenSeconds() {
+    Scenario.runScript(scenario -> {
+      restartAllWithoutLog(scenario);
+      scenario.simulation.advanceTime(11_000);
+
+      assertThat(listProblems(scenario)).isEmpty();
+      SimulatedCluster.LOG_CLUSTERS.forEach(name -> scenario.setFault(name, Fault.NONE));
+    });
+  }
+
+  private static void restartAllWithoutLog(Scenario scenario) {
+    scenario.cluster.ingestNames().forEach(name -> scenario.getProcess(name).crash());
+    SimulatedCluster.LOG_CLUSTERS.forEach(name -> scenario.setFault(name, Fault.DEAD));
+    scenario.cluster.ingestNames().forEach(scenario.workload::restartNode);
+  }
+
+  private static List<String> listProblems(Scenario scenario) {
+    return scenario.cluster.ingestNames().stream()
+        .flatMap(name -> scenario.cluster.getNode(name).health().getStatus().problems().stream())
+        .toList();
   }
 
   private static void stallRepeatedly(Scenario scenario, String source, String target) {
