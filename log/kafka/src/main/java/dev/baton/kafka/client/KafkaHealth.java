@@ -60,7 +60,7 @@ final class KafkaHealth {
       }
       List<BrokerDisk> disks = BrokerDisk.describeDisks(admin, topic.getName());
       if (hasZones) {
-        checkReplicas(brokers, hasQuorum(disks));
+        checkReplicas(brokers, hasQuorum(disks) || hasQuorumBehindCutLink(brokers));
         if (checkSegmentEnds()) {
           checkTopicSettings();
         }
@@ -109,6 +109,18 @@ final class KafkaHealth {
     return Availability.hasQuorum(disks.stream().map(BrokerDisk::rack).toList())
         || Futures.awaitResult(brokerProbe.probeBrokers(admin, QUORUM_TIMEOUT_MS))
             != Availability.NO_QUORUM;
+  }
+
+  /**
+   * A cut of one link can fence the broker at its near end, and hide the one at its far end. KRaft
+   * then still has a leader, so the in-sync sets are current, and show whether appends work.
+   */
+  private boolean hasQuorumBehindCutLink(Collection<Node> brokers) {
+    return brokers.stream().anyMatch(Node::isFenced)
+        && Availability.hasQuorum(
+            brokers.stream().filter(broker -> !broker.isFenced()).map(Node::rack).toList())
+        && !KafkaCalls.collectReplies(List.of(admin.describeMetadataQuorum().quorumInfo()))
+            .isEmpty();
   }
 
   private void checkReplicas(Collection<Node> brokers, boolean hasQuorum) {

@@ -10,15 +10,21 @@ import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
 class SlowBrokerTest {
+  private static final int UNKNOWN_BROKER_ID = 99;
+
   @Test
   void aBrokerWithASlowDiskResignsAndLaterRestoresTheQuorum(@TempDir Path directory)
       throws Exception {
@@ -61,6 +67,35 @@ class SlowBrokerTest {
       TestBrokers.waitUntilHealthy(store);
       assertThat(awaitResult(store.fenceSegment(id))).isEqualTo(TestSegments.getEnd(appended));
       TestSegments.assertReadable(store, id, appended);
+
+      assertHealthyWhileLinkIsCut(store);
     }
+  }
+
+  /** Broker 2 is fenced, and the client gets no answer from broker 3, which is in sync. */
+  private static void assertHealthyWhileLinkIsCut(SegmentStore store) throws Exception {
+    Object kafkaStore = getField(store, "store").get(store);
+    Object clients = getField(kafkaStore, "clients").get(kafkaStore);
+    Admin admin = (Admin) getField(clients, "admin").get(clients);
+    InvocationHandler cutLink =
+        (_, method, arguments) -> {
+          if (method.getName().equals("describeLogDirs") && arguments[0].equals(List.of(3))) {
+            arguments[0] = List.of(UNKNOWN_BROKER_ID);
+          }
+          return method.invoke(admin, arguments);
+        };
+    getField(clients, "admin")
+        .set(
+            clients,
+            Proxy.newProxyInstance(
+                Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, cutLink));
+
+    TestBrokers.waitUntilHealthy(store);
+  }
+
+  private static Field getField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 }
