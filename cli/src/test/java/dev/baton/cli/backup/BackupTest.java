@@ -92,7 +92,16 @@ class BackupTest {
     Path dataDirectory = nodes.getFirst().resolveDataDirectory();
     Manifest manifest =
         new Manifest(
-            "test", 7, createProgress(20), 1_000, List.of(), 0, Map.of(), List.of(), List.of());
+            "test",
+            7,
+            createProgress(20),
+            1_000,
+            List.of(),
+            0,
+            Map.of(),
+            List.of(),
+            List.of(),
+            Map.of());
     Files.write(
         Files.createDirectories(dataDirectory.resolve("replicas/7")).resolve("manifest"),
         new StoredFormat("BMAN", 2).wrapPayload(Json.toBytes(manifest)));

@@ -113,6 +113,8 @@ public enum Feature {
   FLUSH_PROGRESS(4),
   /** Replicas record their gaps, and writers store a resent batch of one as a replacement. */
   REPLICA_GAPS(4),
+  /** A manifest lists the deletions that its files reflect. */
+  RECORDED_ERASURES(4),
   EVACUATION(2);
 
   private final int level;

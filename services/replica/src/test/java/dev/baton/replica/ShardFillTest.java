@@ -108,6 +108,7 @@ class ShardFillTest {
   private static Manifest createManifest(int epoch, long sequence, EpochBoundary... boundaries) {
     Checkpoint end = new Checkpoint(new Position(epoch, sequence), sequence, 0);
     PartitionProgress progress = new PartitionProgress(end, List.of(boundaries));
-    return new Manifest("test", 0, progress, 0, List.of(), 0, Map.of(), List.of(), List.of());
+    return new Manifest(
+        "test", 0, progress, 0, List.of(), 0, Map.of(), List.of(), List.of(), Map.of());
   }
 }

@@ -33,6 +33,16 @@ public record EventFilter(long firstSequence, long endSequence, Map<String, Long
     return new EventFilter(firstSequence, endSequence, ends);
   }
 
+  /** Returns the filter that keeps what both keep. */
+  EventFilter mergeWith(EventFilter other) {
+    Map<String, Long> ends = new TreeMap<>(datasetEnds);
+    other.datasetEnds.forEach((dataset, end) -> ends.merge(dataset, end, Math::max));
+    return new EventFilter(
+        Math.max(firstSequence, other.firstSequence),
+        Math.min(endSequence, other.endSequence),
+        ends);
+  }
+
   EventFilter limitTo(SequenceRange range) {
     return new EventFilter(firstSequence, range.endSequence(), datasetEnds)
         .raiseStart(range.firstSequence());

@@ -24,7 +24,7 @@ final class FileSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(FileSalvage.class);
 
   /** Each part is an open file and a gap in every answer, so only the largest are stored. */
-  private static final int MAX_PART_COUNT = 64;
+  private static final int MAX_PART_COUNT = 1_024;
 
   private final DataFile file;
   private final BlockMerger merger = new BlockMerger();

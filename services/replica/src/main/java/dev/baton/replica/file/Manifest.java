@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The state of a replica. A sequence below the checkpoint is in a file, was dropped by retention,
@@ -22,6 +23,8 @@ import java.util.Map;
  * @param files in sequence order
  * @param firstSequence with {@code environmentStarts}, a copy of the {@link HistoryStarts}
  * @param missing ranges that await a repair; a manifest that has any is never stored
+ * @param erasures by environment ID: the deletions whose events the files may lack, from feature
+ *     level 4
  */
 public record Manifest(
     String clusterId,
@@ -35,7 +38,9 @@ public record Manifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Arrival> arrivals,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<SequenceRange> missing) {
+        List<SequenceRange> missing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, EventFilter> erasures) {
   public Manifest {
     long nextSequence = progress.checkpoint().sequence();
     for (FileInfo file : files.reversed()) {
@@ -58,7 +63,8 @@ public record Manifest(
         0,
         Map.of(),
         List.of(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   public Checkpoint checkpoint() {
@@ -105,6 +111,7 @@ public record Manifest(
         files.isEmpty() ? checkpoint().sequence() : files.getFirst().content().firstSequence();
     return isComplete()
         && arrivals.isEmpty()
+        && erasures.isEmpty()
         && starts().equals(HistoryStarts.NONE)
         && findStoredSequences().equals(SequenceSet.of(storedFrom, checkpoint().sequence()));
   }
@@ -124,7 +131,8 @@ public record Manifest(
             firstSequence,
             environmentStarts,
             arrivals,
-            missing)
+            missing,
+            erasures)
         .withMissing(findMissingSequences());
   }
 
@@ -156,7 +164,24 @@ public record Manifest(
         sequences
             .subtract(findStoredSequences())
             .subtract(SequenceSet.of(0, firstSequence))
-            .ranges());
+            .ranges(),
+        erasures);
+  }
+
+  Manifest mergeErasures(Map<Integer, EventFilter> added) {
+    Map<Integer, EventFilter> merged = new TreeMap<>(erasures);
+    added.forEach((id, filter) -> merged.merge(id, filter, EventFilter::mergeWith));
+    return new Manifest(
+        clusterId,
+        partition,
+        progress,
+        lastAppendTimeMs,
+        files,
+        firstSequence,
+        environmentStarts,
+        arrivals,
+        missing,
+        merged);
   }
 
   Manifest withProgress(
@@ -170,7 +195,8 @@ public record Manifest(
         firstSequence,
         environmentStarts,
         newArrivals,
-        missing);
+        missing,
+        erasures);
   }
 
   Manifest mergeStarts(HistoryStarts other) {
@@ -184,7 +210,8 @@ public record Manifest(
             merged.firstSequence(),
             merged.environmentStarts(),
             arrivals,
-            missing)
+            missing,
+            erasures)
         .dropFilesBelow(merged.firstSequence());
   }
 }

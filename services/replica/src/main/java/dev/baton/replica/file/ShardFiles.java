@@ -8,6 +8,7 @@ import dev.baton.common.UnsupportedVersionException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -115,6 +116,33 @@ public final class ShardFiles {
         .decisions()
         .getFilter(partition, environmentId)
         .raiseStart(getManifest().starts().getStart(environmentId));
+  }
+
+  /**
+   * Returns why the files may lack events of an environment that the metadata keeps. A restore of
+   * older metadata causes that.
+   */
+  public Optional<String> findUnrecordedErasure(int environmentId) {
+    return findManifest()
+        .map(manifest -> manifest.erasures().get(environmentId))
+        .flatMap(erased -> {
+          EventFilter kept = storage.decisions().getFilter(partition, environmentId);
+          List<String> datasets =
+              erased.datasetEnds().entrySet().stream()
+                  .filter(end ->
+                      !kept.implies(EventFilter.ALL.deleteDataset(end.getKey(), end.getValue())))
+                  .map(Map.Entry::getKey)
+                  .sorted()
+                  .toList();
+          return kept.implies(erased)
+              ? Optional.empty()
+              : Optional.of(
+                  "a replica has applied the deletion of %s, which this node's metadata lacks; after a restore, repeat that deletion"
+                      .formatted(
+                          kept.firstSequence() < erased.firstSequence()
+                              ? "the environment"
+                              : "the datasets " + datasets));
+        });
   }
 
   /**
@@ -318,7 +346,11 @@ public final class ShardFiles {
     return new ShardLoader(openDirectory(), storage.clusterId(), partition);
   }
 
-  private void commitManifest(Manifest manifest) throws IOException {
+  private void commitManifest(Manifest changed) throws IOException {
+    Manifest manifest =
+        storage.features().isEnabled(Feature.RECORDED_ERASURES)
+            ? changed.mergeErasures(storage.decisions().collectDeletions(partition))
+            : changed;
     ShardDirectory directory = openDirectory();
     if (!manifest.isComplete()) {
       setCurrent(new FileSet(directory, manifest, current));

@@ -84,6 +84,7 @@ public record ShardRepair(ShardFiles shard) {
         return copiedBytes;
       }
       try {
+        shard.commitChange(List.of(), own -> own.mergeErasures(manifest.erasures()));
         insertCopy(copyFile(source, next.get()));
         copiedBytes += next.get().sizeBytes();
       } catch (CorruptDataException e) {

@@ -79,6 +79,14 @@ public final class RecordedDecisions implements ShardStorage.Decisions {
         .raiseStart(getStarts(partition).getStart(environmentId));
   }
 
+  @Override
+  public Map<Integer, EventFilter> collectDeletions(int partition) {
+    return appliedDeletions.entrySet().stream()
+        .filter(entry -> entry.getValue().filters().containsKey(partition))
+        .collect(
+            Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getFilter(partition)));
+  }
+
   HistoryStarts getStarts(int partition) {
     return starts.getValue(partition).orElse(HistoryStarts.NONE);
   }

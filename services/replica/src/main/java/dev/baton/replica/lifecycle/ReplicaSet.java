@@ -6,16 +6,20 @@ import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.metadata.TableCache;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionStatus;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.ShardSnapshot;
 import dev.baton.replica.Shards;
+import dev.baton.replica.file.Manifest;
 import dev.baton.replica.file.ShardFiles;
 import dev.baton.replica.file.ShardStorage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -113,6 +117,8 @@ public final class ReplicaSet implements Shards {
             replicas.values().stream()
                 .flatMap(replica -> replica.findCondition().stream())
                 .toList());
+    TableCache<Environment> environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
+    node.health().addConditionSource(() -> listUnrecordedErasures(environments));
     node.health().addPartitionSource(this::listStatuses);
     loop.execute(this::runTick);
   }
@@ -237,6 +243,27 @@ public final class ReplicaSet implements Shards {
   private UnavailableException createAbsenceException(int partition) {
     return new UnavailableException(
         "node " + nodeName + " has no replica of partition " + partition);
+  }
+
+  private List<NodeCondition> listUnrecordedErasures(TableCache<Environment> environments) {
+    List<NodeCondition> conditions = new ArrayList<>();
+    for (Replica replica : replicas.values().stream().filter(Replica::isPlaced).toList()) {
+      ShardFiles files = replica.files();
+      for (int id : files.findManifest().map(Manifest::erasures).orElse(Map.of()).keySet()) {
+        environments
+            .getValue(id)
+            .filter(environment -> environment.partitions().contains(files.partition()))
+            .flatMap(environment ->
+                files
+                    .findUnrecordedErasure(id)
+                    .map(reason ->
+                        "partition %d refuses queries of environment \"%s\": %s"
+                            .formatted(files.partition(), environment.name(), reason)))
+            .ifPresent(
+                text -> conditions.add(new NodeCondition(NodeCondition.Kind.DEGRADED, text)));
+      }
+    }
+    return conditions;
   }
 
   private List<String> listProblems() {

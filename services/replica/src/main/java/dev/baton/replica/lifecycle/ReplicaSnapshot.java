@@ -134,7 +134,17 @@ final class ReplicaSnapshot implements ShardSnapshot {
   }
 
   private EventFilter getFilter(int environmentId) {
-    return filters.computeIfAbsent(environmentId, shard::getFilter);
+    return filters.computeIfAbsent(environmentId, this::createFilter);
+  }
+
+  /** The peer may have the erased events, or users may expect them since a restore. */
+  private EventFilter createFilter(int environmentId) {
+    shard
+        .findUnrecordedErasure(environmentId)
+        .ifPresent(reason -> {
+          throw new UnavailableException("partition " + shard.partition() + ": " + reason);
+        });
+    return shard.getFilter(environmentId);
   }
 
   private UnflushedBatches getTail() {

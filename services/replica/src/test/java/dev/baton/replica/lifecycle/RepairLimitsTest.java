@@ -1,8 +1,11 @@
 package dev.baton.replica.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ExpectedFailure;
+import dev.baton.common.UnavailableException;
+import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.replica.History;
 import dev.baton.replica.TestEvents;
 import dev.baton.replica.file.SimulatedDisk;
@@ -88,7 +91,6 @@ class RepairLimitsTest extends ReplicaScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "tools-4", message = "the events of the surviving replica")
   void replicasAgreeAfterARestoreOfMetadataThatLacksADeletion() {
     List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
     appendAndTrim();
@@ -105,9 +107,58 @@ class RepairLimitsTest extends ReplicaScenario {
     nodes.forEach(SimulatedQueryNode::startProcess);
     simulation.advanceTime(60_000);
 
-    assertThat(readEvents(nodes.getFirst()))
-        .as("the events of the surviving replica")
-        .isEqualTo(readEvents(nodes.getLast()));
+    assertThatThrownBy(() -> readEvents(nodes.getFirst()), "the events of the surviving replica")
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("[even]");
+    assertThat(readEvents(nodes.getLast())).isEqualTo(listLoggedEvents());
+
+    cluster.deleteEvents(ENVIRONMENT, TestEvents.getDataset(0), 5);
+    assertThat(readEvents(nodes.getFirst())).hasSize(2).isEqualTo(readEvents(nodes.getLast()));
+  }
+
+  @Test
+  void copyOfAReplicaWithAnUnrecordedDeletionRefusesOnlyThatEnvironment() {
+    cluster.limitEnvironment(ENVIRONMENT, EnvironmentLimits.NONE);
+    SimulatedQueryNode survivor = startPlacedNode(UNLIMITED);
+    TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 5);
+    appendAndTrim();
+    String key = cluster.deleteEvents(ENVIRONMENT, null, Long.MAX_VALUE).key();
+    simulation.advanceTime(20_000);
+    restartNode(survivor, () -> cluster.removeDeletion(key));
+
+    placeReplicas("a", "b");
+    SimulatedQueryNode successor = startNode("b", UNLIMITED);
+    simulation.advanceTime(20_000);
+
+    assertThatThrownBy(() -> readEvents(successor)).hasMessageContaining("repeat that deletion");
+    assertThat(readEvents(successor, 0, ENVIRONMENT - 1)).hasSize(5);
+    assertThat(successor.listConditions())
+        .singleElement()
+        .asString()
+        .contains("deletion of the environment");
+  }
+
+  @Test
+  void acceptedLossKeepsEachOfManyBatchesBetweenThoseOfADamagedBlock() {
+    placeReplicas("a");
+    SimulatedQueryNode node = startNode("a", UNLIMITED);
+    restartNode(node, () -> node.bufferBytes = 16 << 20);
+    for (int index = 0; index < 200; index++) {
+      TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 1);
+      TestEvents.appendEvents(log, 0, ENVIRONMENT, 1);
+    }
+    simulation.advanceTime(20_000);
+    cluster.trimLog(0);
+
+    restartNode(
+        node,
+        () -> {
+          flipFirstByte(node);
+          requestLossAcceptance(node);
+        });
+
+    assertThat(readEvents(node, 0, ENVIRONMENT - 1)).isEmpty();
+    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
   }
 
   @Test
