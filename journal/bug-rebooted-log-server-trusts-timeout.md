@@ -12,16 +12,26 @@ The wait for both peers had a deadline.
 It has none; `abandon` ends it, on Kafka after `accept-data-loss`. A server that stopped cleanly does not wait. The cost: after a power loss that one zone
 outlasts, open segments wait for that zone or an operator.
 
-A volume that is rolled back without a reboot is still missed. That looks like a killed process, and waiting after every kill would make two crashed processes
-need the third.
-
-## Test
-
-`LostEntriesTest.rebootedBookieWaitsForBothPeersWithoutATimeLimit`. `rollbackWithoutARebootCannotShortenASegment` is expected to fail.
-
-## Why the rest has no fix
+## A rollback without a reboot
 
 Servers A and B, and the writer, are killed while C lags; B returns and A does not. In one run, no record followed C's last. In another, A and B confirmed one more, and B's volume was rolled back to just before it.
-Every surviving disk and process is the same in both. The guarantees require the first run to resume with B and C, so the second resumes too, without the record.
+Every surviving disk is the same in both, so we first took this half for unfixable. But without a reboot, the machine's memory survives too.
 
-Only a witness outside the volume separates them. The controllers are one, a second late; on the path of each ack, they would stop ingest with their outage. A counter in the host's shared memory would survive the process, but not its container. We did not build that.
+Before each acknowledgment a server now stores its position in a mapped file in `/dev/shm`. A start compares the disk with it, and treats a shorter log like a reboot. So does a start that finds no such file,
+which makes the rule sound in containers. The finding is written to `boot-id` before the positions are overwritten, so a second start cannot end the wait.
+
+We had believed that unmodified Kafka has no hook between a follower's fsync and its ack. It has: the fetcher sets the high watermark after each append, which calls the partition's listeners even if the value is
+unchanged. A partition without a listener yet has an unknown end.
+
+| Rejected | Why |
+| --- | --- |
+| Wait for both peers after every kill | Two crashed processes would need the third. |
+| A write counter on the disk and in shared memory | It needs no knowledge of the engine, but adds a disk write to each of Kafka's acks. |
+
+**Cost.** One or two stores to memory per fsync. In a container with its own `/dev/shm`, and for a broker that is killed in the second in which it registers, a crash counts as a reboot.
+A killed server that never returns leaves a file of a few KiB until the next reboot.
+
+## Tests
+
+`LostEntriesTest.rebootedBookieWaitsForBothPeersWithoutATimeLimit`, `rollbackWithoutARebootCannotShortenASegment`, `killedBookieWaitsForBothPeersIfItsVolumeIsRolledBack` and `killedBookieIsPartOfAQuorum`;
+`DamagedBrokerTest.killedFollowerNeedsBothPeersOnlyIfItsVolumeIsRolledBack`.

@@ -164,7 +164,7 @@ public final class BookieSupervisor implements Service {
   private String describeCatchUp() {
     return "the log server is catching up with its peers"
         + (disk.isIntact() && disk.needsBothPeers()
-            ? "; its machine has rebooted, so each open segment needs both of them, or \"baton log-cluster abandon %s\" if one cannot return"
+            ? "; its machine has rebooted or its disk may be rolled back, so each open segment needs both of them, or \"baton log-cluster abandon %s\" if one cannot return"
                 .formatted(settings.logCluster())
             : "");
   }

@@ -11,6 +11,7 @@ import dev.baton.common.DurableFiles;
 import dev.baton.common.Futures;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
+import dev.baton.engine.AckedPositions;
 import dev.baton.engine.DiskCounter;
 import dev.baton.engine.RebootDetector;
 import dev.baton.node.NodeContext;
@@ -32,8 +33,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each entry that it helped to confirm is also on one of its two peers. The {@link DiskCounter}
  * lags the appends, so a restored copy of the directory may lack entries although its count is
- * current. If the disk is not intact, and after a reboot, the bookie needs an answer from both
- * peers, and on a stale disk it needs both to have kept theirs. One thread at a time may change it.
+ * current. If the disk is not intact, and after a reboot or a rollback, the bookie needs an answer
+ * from both peers, and on a stale disk it needs both to have kept theirs. One thread at a time may
+ * change it.
  *
  * <p>A disk that was intact until damage was found still knows the end of each ledger whose last
  * entry follows that damage. Such a ledger is repaired entry by entry, whatever its peers have
@@ -83,7 +85,7 @@ final class DiskIntegrity {
     identityFile = directory.resolve("sentinel-identity");
 
     counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
-    reboots = new RebootDetector(directory, node.cluster().watchFeatures());
+    reboots = new RebootDetector(directory, node, 1);
     isIntact = !counter.isStale() && hasOriginalSentinel();
     sparedEnds = new SparedEnds(directory, counter, node.cluster().watchFeatures());
     findSentinel().ifPresent(isIntact ? sparedEnds::markIntact : sparedEnds::loadEnds);
@@ -93,6 +95,10 @@ final class DiskIntegrity {
             + (counter.isStale()
                 ? BookieSupervisor.CHECK_INTERVAL_MS
                 : -ManagementFactory.getRuntimeMXBean().getUptime());
+  }
+
+  AckedPositions getAckedPositions() {
+    return reboots;
   }
 
   Path getDirectory() {

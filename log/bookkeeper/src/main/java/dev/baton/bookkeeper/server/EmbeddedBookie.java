@@ -94,7 +94,8 @@ final class EmbeddedBookie implements Service {
               disk.getDirectory().resolve("journal"),
               bufferBytes,
               features,
-              loss -> disk.recordLoss(loss, guard.listLedgerIds()));
+              loss -> disk.recordLoss(loss, guard.listLedgerIds()),
+              disk.getAckedPositions());
     } catch (IOException e) {
       throw new UnavailableException(
           "cannot load the journal in " + disk.getDirectory() + ": " + e, e);

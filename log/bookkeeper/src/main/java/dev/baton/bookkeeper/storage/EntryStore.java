@@ -6,6 +6,7 @@ import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.common.DurableFiles;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Service;
+import dev.baton.engine.AckedPositions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -40,18 +41,28 @@ public final class EntryStore implements Service {
   /** The index has every entry of the files below this one. */
   private volatile long currentFileNumber;
 
+  public EntryStore(
+      Path directory, int bufferBytes, FeatureGate features, EntryLoss.Listener listener)
+      throws IOException {
+    this(directory, bufferBytes, features, listener, AckedPositions.NONE);
+  }
+
   /**
    * Loads what {@code directory} holds. The latest {@code bufferBytes} are then read from memory.
    */
   public EntryStore(
-      Path directory, int bufferBytes, FeatureGate features, EntryLoss.Listener listener)
+      Path directory,
+      int bufferBytes,
+      FeatureGate features,
+      EntryLoss.Listener listener,
+      AckedPositions ackedPositions)
       throws IOException {
     Files.createDirectories(directory);
     DurableFiles.syncPath(requireNonNull(directory.toAbsolutePath().getParent()));
     if (Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
       LOG.warn("{} is on a file system in memory, so a reboot loses its entries", directory);
     }
-    inventory = new JournalInventory(directory, features);
+    inventory = new JournalInventory(directory, features, ackedPositions);
     reader = new JournalReader(directory, index);
     files = new JournalFiles(directory, index, reader, inventory);
     currentFileNumber =

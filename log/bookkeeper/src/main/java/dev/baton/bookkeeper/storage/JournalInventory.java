@@ -6,6 +6,7 @@ import dev.baton.common.DurableFiles;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.StoredFormat;
+import dev.baton.engine.AckedPositions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ final class JournalInventory implements Closeable {
   private final Path manifestFile;
   private final Path tailFile;
   private final FeatureGate features;
+  private final AckedPositions ackedPositions;
   private byte[] manifest = new byte[0];
   private volatile boolean isTailDirty;
 
@@ -55,7 +57,8 @@ final class JournalInventory implements Closeable {
   private long firstTailNumber;
   private @Nullable FileChannel tailChannel;
 
-  JournalInventory(Path journalDirectory, FeatureGate features) {
+  JournalInventory(Path journalDirectory, FeatureGate features, AckedPositions ackedPositions) {
+    this.ackedPositions = ackedPositions;
     manifestFile = journalDirectory.resolveSibling("journal-manifest");
     tailFile = journalDirectory.resolveSibling("journal-tail");
     this.features = features;
@@ -80,6 +83,7 @@ final class JournalInventory implements Closeable {
       return new Contents(entryCounts, 0, false);
     }
     long endNumber = listed.getLong();
+    long endPosition = encodePosition(endNumber, 0);
     while (listed.hasRemaining()) {
       entryCounts.put(new JournalFileName(listed.getLong(), listed.getInt()), listed.getInt());
     }
@@ -93,9 +97,11 @@ final class JournalInventory implements Closeable {
         if (entryCount > 0 && number >= endNumber) {
           entryCounts.put(new JournalFileName(number, 0), entryCount);
           endNumber = number + 1;
+          endPosition = encodePosition(number, entryCount);
         }
       }
     }
+    ackedPositions.verifyPosition(0, endPosition);
     return new Contents(entryCounts, endNumber, isRequired);
   }
 
@@ -115,6 +121,10 @@ final class JournalInventory implements Closeable {
       }
       isTailDirty = true;
     }
+    entryCounts.entrySet().stream()
+        .mapToLong(file -> encodePosition(file.getKey(), file.getValue()))
+        .max()
+        .ifPresent(position -> ackedPositions.recordPosition(0, position));
   }
 
   void syncTail() throws IOException {
@@ -143,6 +153,10 @@ final class JournalInventory implements Closeable {
     if (tailChannel != null) {
       tailChannel.close();
     }
+  }
+
+  private static long encodePosition(long fileNumber, int entryCount) {
+    return fileNumber * JournalFormat.FILE_BYTES + entryCount;
   }
 
   private synchronized void advanceTail(long number) {

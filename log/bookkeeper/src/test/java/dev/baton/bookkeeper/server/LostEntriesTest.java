@@ -3,13 +3,13 @@ package dev.baton.bookkeeper.server;
 import static dev.baton.common.Futures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.baton.bookkeeper.client.BookieConnections;
 import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.client.StoredEntry;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.common.Conditions;
-import dev.baton.common.ExpectedFailure;
 import dev.baton.common.JsonFile;
 import dev.baton.common.Polling;
 import dev.baton.common.StoredFormat;
@@ -21,6 +21,8 @@ import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.HealthCheck;
+import dev.baton.log.segment.SegmentAppender;
+import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.metadata.Table;
@@ -33,6 +35,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -209,7 +212,6 @@ class LostEntriesTest extends BookieFaultFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "K1", message = "the end of the fenced segment")
   void rollbackWithoutARebootCannotShortenASegment() throws Exception {
     Path oldDisk = directory.resolve("old-disk");
     long end = TestSegments.getEnd(appendAroundDiskCopy(oldDisk));
@@ -223,6 +225,41 @@ class LostEntriesTest extends BookieFaultFixture {
     bookies.startBookie(0);
 
     assertThat(fenceWithRetries()).as("the end of the fenced segment").isEqualTo(end);
+  }
+
+  @Test
+  void killedBookieWaitsForBothPeersIfItsVolumeIsRolledBack() throws Exception {
+    Path oldDisk = directory.resolve("old-disk");
+    List<SegmentRecord> appended = new ArrayList<>(appendRecords(1));
+    bookies.stopBookie(1);
+    FileUtils.copyDirectory(bookies.getDisk(1).toFile(), oldDisk.toFile());
+    bookies.startBookie(1);
+    bookies.stopBookie(2);
+    appended.addAll(appendRecords(10));
+    bookies.killBookie(1);
+    rollBackJournal(oldDisk);
+    bookies.stopBookie(0);
+    bookies.startBookie(2);
+    bookies.startBookie(1);
+    // A second start must not end the wait.
+    bookies.killBookie(1);
+    bookies.startBookie(1);
+
+    assertFenceKeepsFailing();
+    bookies.startBookie(0);
+    assertThat(fenceWithRetries()).isEqualTo(TestSegments.getEnd(appended));
+  }
+
+  @Test
+  void killedBookieIsPartOfAQuorum() throws IOException {
+    bookies.stopBookie(2);
+    appendRecords(5);
+    bookies.killBookie(1);
+    bookies.stopBookie(0);
+    bookies.startBookie(2);
+    bookies.startBookie(1);
+
+    assertThat(fenceWithRetries()).isEqualTo(5);
   }
 
   @Test
@@ -253,6 +290,36 @@ class LostEntriesTest extends BookieFaultFixture {
           .extracting(StoredEntry::payload)
           .containsExactlyElementsOf(appended.stream().map(SegmentRecord::bytes).toList());
     }
+  }
+
+  /** The bookie fences the open segment, so the test begins a new one as a writer would. */
+  @Test
+  void appendsContinueWhileABookieReturnsEmpty() throws IOException {
+    List<SegmentRecord> appended = new ArrayList<>(appendRecords(10));
+    bookies.stopBookie(1);
+    bookies.wipeDisk(1);
+    CompletableFuture<Void> start = CompletableFuture.runAsync(() -> bookies.startBookie(1));
+    Polling.waitUntil(
+        TestBookies.TIMEOUT.toMillis(),
+        () -> catchThrowable(() -> appended.addAll(appendRecords(1))) != null);
+    start.join();
+
+    assertThat(fenceWithRetries()).isGreaterThanOrEqualTo(TestSegments.getEnd(appended));
+    SegmentId nextId = TestSegments.createId();
+    SegmentAppender next = awaitResult(otherStore.createSegment(nextId));
+    List<SegmentRecord> later = new ArrayList<>();
+    Conditions.waitUntil(
+        "the bookie is ready",
+        TestBookies.TIMEOUT,
+        () -> {
+          later.addAll(TestSegments.appendRecords(next, 1, 10));
+          return bookies.listProblems(1).isEmpty();
+        });
+
+    bookies.stopBookie(0);
+    later.addAll(TestSegments.appendRecords(next, 1, 10));
+    TestSegments.assertReadable(otherStore, id, appended);
+    TestSegments.assertReadable(otherStore, nextId, later);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.engine.SharedMemoryFile;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.MetadataStore;
@@ -28,6 +29,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +140,18 @@ final class TestBookies implements AutoCloseable {
             node,
             new DiskSpace(() -> fullDisks.contains(index) ? fullDiskFreeBytes : 1L << 40, 1L << 30),
             EntryStore.MIN_BUFFER_BYTES));
+  }
+
+  /** Stops the bookie, and then restores what a clean stop changes but SIGKILL does not. */
+  void killBookie(int index) throws IOException {
+    Path positionFile = SharedMemoryFile.getPath(servers.get(index).name(), getDisk(index));
+    Path link = positionFile.resolveSibling(positionFile.getFileName() + ".link");
+    Path bootFile = getDisk(index).resolve("bookie/boot-id");
+    byte[] bootId = Files.readAllBytes(bootFile);
+    Files.createLink(link, positionFile);
+    stopBookie(index);
+    Files.move(link, positionFile);
+    Files.write(bootFile, bootId);
   }
 
   void stopBookie(int index) {

@@ -110,6 +110,10 @@ public record VerifiedDisk(
   }
 
   /** A log without files or a checkpoint was either lost, or assigned just before a crash. */
+  public LogState getLogState(String name) {
+    return getLog(name).state();
+  }
+
   VerifiedLog getLog(String name) {
     VerifiedLog missing =
         VerifiedLog.ofUnusable(disk.getLog(name), Integrity.UNCERTAIN, "the directory is missing");

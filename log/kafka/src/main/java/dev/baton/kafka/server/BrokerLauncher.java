@@ -69,6 +69,7 @@ final class BrokerLauncher {
   private final RepairService repairs;
   private final FeatureGate features;
   private final RebootDetector reboots;
+  private final AckedEndRecorder ackedEnds;
   private volatile List<String> startProblems = List.of();
   private volatile boolean isClosed;
   private volatile long nextVerificationMs;
@@ -102,7 +103,8 @@ final class BrokerLauncher {
                         peer -> BrokerSettings.getNodeId(settings, peer), Server::name)));
     repairs = new RepairService(node.rpc(), disk, nodeId);
     features = node.cluster().watchFeatures();
-    reboots = new RebootDetector(disk.root(), features);
+    reboots = new RebootDetector(disk.root(), node, AckedEndRecorder.countPositions(layout));
+    ackedEnds = new AckedEndRecorder(reboots, layout);
   }
 
   /** Blocks until the broker serves. Throws {@link CancellationException} once closed. */
@@ -170,7 +172,8 @@ final class BrokerLauncher {
 
   /** Records what the running broker has committed. Blocks for an fsync. */
   synchronized void writeCheckpoint() {
-    if (checkpoint != null && getPhase() instanceof Phase.Serving serving) {
+    if (checkpoint != null && server != null && getPhase() instanceof Phase.Serving serving) {
+      ackedEnds.addListeners(server);
       checkpoint = checkpoint.withProgress(serving.broker());
       storeCheckpoint(checkpoint);
     }
@@ -237,6 +240,7 @@ final class BrokerLauncher {
             counter.isStale(),
             features.isEnabled(Feature.KAFKA_CHECKPOINTS),
             trimOffsets);
+    ackedEnds.verifyEnds(verified);
     nextVerificationMs = ThreadEventLoop.readMonotonicMs() + VERIFICATION_INTERVAL_MS;
     return verified;
   }
@@ -293,7 +297,9 @@ final class BrokerLauncher {
     BrokerCheckpoint recovered = recovery.finishRecovery();
     storeCheckpoint(recovered);
     counter.markRestored();
+    ackedEnds.markEndsUnknown();
     starting.startVerifiedBroker();
+    ackedEnds.addListeners(starting);
     synchronized (this) {
       requireOpen();
       server = starting;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import kafka.cluster.Partition;
 import kafka.raft.KafkaRaftManager;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
@@ -18,6 +19,7 @@ import kafka.server.KafkaRaftServer;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataDelta;
@@ -36,6 +38,7 @@ import org.apache.kafka.storage.internals.log.LogManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * Kafka's broker and, if configured, its controller. They are assembled as in {@link
@@ -127,6 +130,11 @@ final class KafkaServer implements Service {
 
   Optional<LogManager> findLogManager() {
     return hasBrokerStarted ? Optional.of(broker.logManager()) : Optional.empty();
+  }
+
+  /** The broker must have started. */
+  Optional<Partition> findPartition(TopicPartition name) {
+    return OptionConverters.toJava(broker.replicaManager().onlinePartition(name));
   }
 
   /** Starts to transfer the leadership of KRaft and of all partitions. Non-blocking. */

@@ -9,6 +9,7 @@ import dev.baton.common.Endpoint;
 import dev.baton.common.JsonFile;
 import dev.baton.common.StoredFormat;
 import dev.baton.log.LostRecordsException;
+import dev.baton.log.segment.SegmentAppender;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.TestSegments;
 import dev.baton.node.NodeCondition;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +78,39 @@ class DamagedBrokerTest extends BrokerFaultFixture {
     CompletableFuture.allOf(start, brokers.startBroker(0)).join();
     waitUntilRepaired();
     segment.assertComplete();
+  }
+
+  @Test
+  void killedFollowerNeedsBothPeersOnlyIfItsVolumeIsRolledBack() throws IOException {
+    SegmentId id = TestSegments.createId();
+    SegmentAppender appender = awaitResult(store.createSegment(id));
+    Written segment = new Written(id, new ArrayList<>(TestSegments.appendRecords(appender, 1, 10)));
+    int leader = findLeader(segment);
+    int follower = (leader + 1) % 3;
+    int lagging = (leader + 2) % 3;
+    Path checkpointFile = brokers.getDisk(follower).resolve("broker-checkpoint");
+    byte[] oldCheckpoint = Files.readAllBytes(checkpointFile);
+    byte[] oldLog = Files.readAllBytes(segment.getFirstSegment(follower));
+    brokers.stopBroker(lagging);
+    segment.records().addAll(TestSegments.appendRecords(appender, 1, 10));
+    brokers.killBroker(follower);
+    brokers.stopBroker(leader);
+    Files.write(checkpointFile, oldCheckpoint);
+    Files.write(segment.getFirstSegment(follower), oldLog);
+
+    CompletableFuture<Void> start =
+        CompletableFuture.allOf(brokers.startBroker(follower), brokers.startBroker(lagging));
+
+    assertThatThrownBy(() -> start.get(22, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    CompletableFuture.allOf(start, brokers.startBroker(leader)).join();
+    waitUntilRepaired();
+    segment.assertComplete();
+
+    brokers.killBroker(follower);
+    brokers.crashAllBrokers();
+    CompletableFuture.allOf(brokers.startBroker(follower), brokers.startBroker(lagging)).join();
+    brokers.startBroker(leader).join();
+    waitUntilRepaired();
   }
 
   @Test

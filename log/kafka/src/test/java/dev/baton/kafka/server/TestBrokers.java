@@ -8,6 +8,7 @@ import dev.baton.common.Service;
 import dev.baton.common.TestPorts;
 import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
+import dev.baton.engine.SharedMemoryFile;
 import dev.baton.kafka.KafkaEngine;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentStore;
@@ -117,6 +118,18 @@ final class TestBrokers implements AutoCloseable {
                             rpcServers.get(index),
                             getHealth(index)))),
         task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  /** Stops the broker, and then restores what a clean stop changes but SIGKILL does not. */
+  void killBroker(int index) throws IOException {
+    Path positionFile = SharedMemoryFile.getPath(servers.get(index).name(), getDisk(index));
+    Path link = positionFile.resolveSibling(positionFile.getFileName() + ".link");
+    Path bootFile = getDisk(index).resolve("boot-id");
+    byte[] bootId = Files.readAllBytes(bootFile);
+    Files.createLink(link, positionFile);
+    stopBroker(index);
+    Files.move(link, positionFile);
+    Files.write(bootFile, bootId);
   }
 
   void stopBroker(int index) {

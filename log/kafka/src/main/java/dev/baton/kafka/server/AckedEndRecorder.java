@@ -1,0 +1,102 @@
+package dev.baton.kafka.server;
+
+import dev.baton.engine.AckedPositions;
+import dev.baton.kafka.metadata.TopicLayout;
+import dev.baton.kafka.repair.LogState;
+import dev.baton.kafka.repair.VerifiedDisk;
+import java.util.HashMap;
+import java.util.Map;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.server.partition.PartitionListener;
+
+/**
+ * Keeps the end offset and the last epoch of each partition in {@link AckedPositions}. Kafka calls
+ * a partition's listeners between an append and its acknowledgment: a leader when it raises the
+ * high watermark, and a follower before each further fetch. One thread at a time calls its methods.
+ */
+final class AckedEndRecorder {
+  /** The end of a partition that has no listener yet. No disk reaches it. */
+  private static final long UNKNOWN_END = Long.MAX_VALUE;
+
+  private final AckedPositions positions;
+  private final TopicLayout layout;
+  private final Map<Integer, Partition> observedPartitions = new HashMap<>();
+
+  AckedEndRecorder(AckedPositions positions, TopicLayout layout) {
+    this.positions = positions;
+    this.layout = layout;
+  }
+
+  /** The end offsets come first, and then the epochs. */
+  static int countPositions(TopicLayout layout) {
+    return 2 * layout.partitionCount();
+  }
+
+  /** A log that is not intact waits for a complete copy in any case. */
+  void verifyEnds(VerifiedDisk disk) {
+    for (int index = 0; index < layout.partitionCount(); index++) {
+      LogState log = disk.getLogState(layout.getPartition(index).toString());
+      if (log.integrity() == LogState.Integrity.INTACT) {
+        positions.verifyPosition(index, log.endOffset());
+        if (log.startOffset() < log.endOffset()) {
+          positions.verifyPosition(layout.partitionCount() + index, log.lastEpoch());
+        }
+      }
+    }
+  }
+
+  /** Call it before the broker starts, because it may acknowledge before it has listeners. */
+  void markEndsUnknown() {
+    observedPartitions.clear();
+    for (int index = 0; index < layout.partitionCount(); index++) {
+      positions.recordPosition(index, UNKNOWN_END);
+    }
+  }
+
+  /** Adds a listener to each partition of the running {@code server} that has none. */
+  void addListeners(KafkaServer server) {
+    for (int index = 0; index < layout.partitionCount(); index++) {
+      server.findPartition(layout.getPartition(index)).ifPresent(this::addListener);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Kafka replaces the object if it recreates the partition.
+  private void addListener(Partition partition) {
+    EndListener listener = new EndListener(partition);
+    if (observedPartitions.get(partition.partitionId()) != partition
+        && partition.maybeAddListener(listener)) {
+      observedPartitions.put(partition.partitionId(), partition);
+      listener.recordEnd();
+    }
+  }
+
+  private final class EndListener implements PartitionListener {
+    private final Partition partition;
+
+    EndListener(Partition partition) {
+      this.partition = partition;
+    }
+
+    @Override
+    public void onHighWatermarkUpdated(TopicPartition name, long offset) {
+      recordEnd();
+    }
+
+    @Override
+    public synchronized void onDeleted(TopicPartition name) {
+      positions.recordPosition(partition.partitionId(), UNKNOWN_END);
+    }
+
+    synchronized void recordEnd() {
+      var log = partition.log();
+      if (log.isDefined()) {
+        long end = log.get().logEndOffset();
+        positions.recordPosition(partition.partitionId(), end);
+        positions.recordPosition(
+            layout.partitionCount() + partition.partitionId(),
+            log.get().leaderEpochCache().epochForOffset(end - 1).orElse(-1));
+      }
+    }
+  }
+}
