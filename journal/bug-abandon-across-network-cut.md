@@ -6,9 +6,9 @@ This also covers a part of [K13](bug-batch-ids-end-with-process.md). Both were d
 
 **Cause.** The command ignored every node that was down.
 
-**Fix.** It refuses while a lost writer or a replica neither answers nor has its connection refused. `--assume-stopped` ends that wait.
+**Fix.** It refuses while a lost writer or a replica does not answer. `--assume-stopped` ends that wait. The first version took a refused connection as proof of a stop, but a firewall sends the same; that lost acks without any mistake by the operator.
 
-**Cost.** If the node's machine is dead, the operator needs that option.
+**Cost.** If the node cannot be started, the operator needs that option.
 
 **Test.** `AvoidableLossTest.refusesWhileAWriterOrAReplicaMayRunBehindACut`.
 
@@ -16,7 +16,7 @@ This also covers a part of [K13](bug-batch-ids-end-with-process.md). Both were d
 
 It has a test in `AbandonmentTest` that is expected to fail.
 
-- **K2**, if the operator is wrong or a firewall rejects the connection. Only the writer could prevent that, by not acking while it hears no controller and no standby. It cannot tell that from their failure, in which ingest is promised to continue.
+- **K2**, if the operator wrongly states that the writer has stopped. Only the writer could prevent that, by not acking while it hears no controller and no standby. It cannot tell that from their failure, in which ingest is promised to continue.
 
 The writer's side of the cut is in the same state whether the other side has crashed or has abandoned it, so it acks in both cases or in neither. The other side gets the same refusal or silence from a dead writer and a hidden one, so the command proceeds in both cases or in neither.
 A fix must therefore give up either ingest without controllers, or `abandon` for a writer that never returns. Leases from the standbys only move the question to a standby behind the same cut.

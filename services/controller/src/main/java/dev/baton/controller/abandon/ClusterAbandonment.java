@@ -35,6 +35,7 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.Retention;
+import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
 import java.util.Comparator;
@@ -115,7 +116,7 @@ public final class ClusterAbandonment {
       throw new BatonException(
           ErrorCode.NOT_FOUND, "log cluster \"" + name + "\" is not registered");
     }
-    UnreachableNodes unreachable = new UnreachableNodes(rpc, snapshot, stoppedNames);
+    UnreachableNodes unreachable = new UnreachableNodes(snapshot, stoppedNames);
     // Listed first, so that the commands follow the last failed fence without a delay.
     List<String> destinations = listDestinations(name, snapshot);
     SegmentProbe probe = createProbe(name, isLossAccepted ? fenceRetryMs : 0);
@@ -326,9 +327,10 @@ public final class ClusterAbandonment {
             .filter(destinations::contains)
             .orElse(destinations.getFirst());
     boolean hasExactIds = features.isEnabled(Feature.BATCH_ID_REMOVAL) && damage.isWriterLost();
+    // A copy of a replica has no batch IDs, so a former replica may be the only one with some.
     List<String> readers =
-        snapshot.nodes().values().stream()
-            .filter(node -> node.isRunning() && damage.hasReplicaOn(node.name()))
+        snapshot.listNodes(Role.QUERY).stream()
+            .filter(NodeObservation::isRunning)
             .map(NodeObservation::name)
             .toList();
     return rpc.call(

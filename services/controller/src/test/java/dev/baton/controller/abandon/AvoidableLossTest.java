@@ -202,14 +202,10 @@ class AvoidableLossTest {
     if (isConnectionRefused) {
       callFailures.put(nodeName, new ConnectionRefusedException("Connection refused"));
     }
-    if (isConnectionRefused && nodeName.startsWith("ingest")) {
-      abandonBlue(true);
-    } else {
-      // A stopped replica returns with its disk.
-      assertThatThrownBy(() -> abandonBlue(true))
-          .hasMessageEndingWith("--assume-stopped " + nodeName);
-      abandonBlue(true, nodeName);
-    }
+    // A firewall can reject the connection to a running node.
+    assertThatThrownBy(() -> abandonBlue(true))
+        .hasMessageEndingWith("--assume-stopped " + nodeName);
+    abandonBlue(true, nodeName);
     assertThat(commands).hasSize(1);
   }
 
