@@ -7,8 +7,8 @@ import dev.baton.log.SequenceRange;
 import dev.baton.log.format.IdRun;
 import dev.baton.log.format.RecordState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -128,33 +128,36 @@ public final class PartitionState {
   private List<IdRun> mergeRuns(List<IdRun> otherRuns) {
     List<IdRun> windowRuns = window.copyRuns(0, window.idCount(), FeatureGate.ALL_ENABLED);
     long firstSequence = windowRuns.isEmpty() ? 0 : windowRuns.getFirst().getEndSequence(0);
-    List<IdRun> runs = selectIdsBetween(otherRuns, 0, firstSequence);
+    List<IdRun> runs = new ArrayList<>(selectIdsBetween(otherRuns, 0, firstSequence));
     runs.addAll(windowRuns);
     runs.addAll(selectIdsBetween(otherRuns, window.getLastSequence(), Long.MAX_VALUE));
     return runs;
   }
 
-  /** Returns each ID whose end sequence is strictly between the bounds once, in log order. */
+  /**
+   * Returns each ID whose end sequence is strictly between the bounds once, in log order. A run may
+   * span IDs that only another has, because its replica skipped ahead by a copy.
+   */
   private List<IdRun> selectIdsBetween(List<IdRun> runs, long lowerSequence, long upperSequence) {
-    List<IdRun> sorted =
+    long[] sequences =
         runs.stream()
-            .filter(run -> run.idCount() > 0)
-            .sorted(Comparator.comparingLong(run -> run.getEndSequence(0)))
-            .toList();
-    List<IdRun> selected = new ArrayList<>();
-    long lastSequence = lowerSequence;
-    for (IdRun run : sorted) {
-      long minSequence = lastSequence;
-      selected.add(
-          run.selectIds(
-              offset ->
-                  run.getEndSequence(offset) > minSequence
-                      && run.getEndSequence(offset) < upperSequence,
-              0,
-              stamp.logTimeMs()));
-      lastSequence = Math.max(lastSequence, run.getEndSequence(run.idCount() - 1));
+            .flatMapToLong(run -> Arrays.stream(run.endSequences()))
+            .filter(sequence -> sequence > lowerSequence && sequence < upperSequence)
+            .sorted()
+            .distinct()
+            .toArray();
+    long[] words = new long[2 * sequences.length];
+    for (IdRun run : runs) {
+      for (int offset = 0; offset < run.idCount(); offset++) {
+        int index = Arrays.binarySearch(sequences, run.getEndSequence(offset));
+        if (index >= 0) {
+          System.arraycopy(run.words(), 2 * offset, words, 2 * index, 2);
+        }
+      }
     }
-    return selected;
+    return sequences.length == 0
+        ? List.of()
+        : List.of(new IdRun(0, stamp.logTimeMs(), words, sequences));
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.FeatureGate;
 import dev.baton.log.BatchId;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.SequenceRange;
 import dev.baton.log.format.IdRun;
@@ -59,6 +60,23 @@ class PartitionStateTest {
     window.addRun(new IdRun(0, 0, new long[] {7, 0, 7, 1}, new long[] {5, 1L << 40}));
 
     assertThat(window.findEndSequence(new BatchId(7, 1))).isEqualTo(1L << 40);
+  }
+
+  @Test
+  void copyHasTheIdsThatOneReplicaSkippedAndItsPeerRead() {
+    IdRun skipping = new IdRun(0, 0, new long[] {7, 0, 7, 3}, new long[] {100, 400});
+    IdRun peer = new IdRun(0, 0, new long[] {7, 0, 7, 1, 7, 2}, new long[] {100, 200, 300});
+    PartitionState empty = new PartitionState(60_000);
+
+    PartitionState copy =
+        empty.copyWithoutIds(
+            List.of(new SequenceRange(400, Long.MAX_VALUE)),
+            List.of(skipping, peer),
+            new Checkpoint(new Position(1, 5), 1_000, 0),
+            2);
+
+    assertThat(countIds(copy, 0, 4)).isEqualTo(4);
+    assertThat(copy.window().idCount()).isEqualTo(4);
   }
 
   private static PartitionState createWriterState() {

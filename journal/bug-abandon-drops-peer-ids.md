@@ -1,0 +1,11 @@
+# audit-2: `abandon` dropped batch IDs that a running replica had
+
+A model checking its record of requests under faults found it. After `abandon` and a restart of the ingest nodes, the resends of surviving batches were stored again: 61 events for 41.
+
+**Cause.** The merge of the replicas' IDs took each run for contiguous. A replica that had skipped ahead by a copy has a run with a hole, which hid its peer's IDs. The command also asked only the present replicas, although a copy carries no IDs.
+
+**Fix.** The merge goes by each ID's sequence, and the command asks every running query node.
+
+**Cost.** One call to each query node for each lost partition.
+
+**Test.** `PartitionStateTest.copyHasTheIdsThatOneReplicaSkippedAndItsPeerRead`.
