@@ -16,6 +16,12 @@ before such a switch.
 
 `UpgradeIT.preflightWithIngestNodesOfFeatureLevel2KeepsAStoppedConsumersRecordsOnKafka`. The rolling upgrade from `6ae9c69` runs on Kafka again.
 
+## An old controller
+
+The controller that receives the request runs the preflight. If it and an ingest node run `6ae9c69`, the only later code on the path is the command line, so `baton switch start` now refuses a Kafka target at feature level 2
+until all controllers are upgraded (`KafkaTrialGuardTest`).
+
 ## What remains
 
-If both the leading controller and the ingest node run `6ae9c69`, no later code decides anything: the broker gets the same request as for a legitimate trim. Only the order of the upgrade avoids that.
+A request from the old command line, the old controller's console or a script is handled by `6ae9c69` alone, if the brokers are old too, and no later release can change that. An upgraded broker could compare the request with the
+recorded trim offset, but Kafka's only hook, the authorizer, is not told the offset. `UsersClusterTest.brokerKeepsRecordsThatNoSegmentHasTrimmed` sends that request, and is expected to fail.

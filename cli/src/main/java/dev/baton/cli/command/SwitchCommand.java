@@ -1,6 +1,7 @@
 package dev.baton.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.baton.client.ApiClient;
 import dev.baton.client.ApiException;
 import dev.baton.common.InvalidInputException;
@@ -90,6 +91,7 @@ public final class SwitchCommand {
       @Mixin ClusterOptions cluster, @Mixin StartOptions start, @Mixin DetachOption detach)
       throws InterruptedException {
     ApiClient admin = cluster.connectAdmin();
+    KafkaTrialGuard.requireSafePreflight(path -> readIfServed(admin, path), start.target);
     JsonNode reply;
     try {
       reply =
@@ -183,6 +185,18 @@ public final class SwitchCommand {
         options.cluster,
         admin.postIdempotent(options.resolvePath(admin) + "/" + action, null),
         isFollowing);
+  }
+
+  /** Release 0.1.0 lacks some paths. */
+  private static JsonNode readIfServed(ApiClient admin, String path) {
+    try {
+      return admin.get(path);
+    } catch (ApiException e) {
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+      return MissingNode.getInstance();
+    }
   }
 
   private static void printPreflight(JsonNode report) {
