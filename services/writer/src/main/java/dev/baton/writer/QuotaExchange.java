@@ -11,8 +11,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Tells the other writers of an environment what this node has charged to its quota. A charge that
- * cannot be delivered within {@link #TIMEOUT_MS} is dropped, so a fault admits too much, and never
- * refuses an environment that is within its quota. Confined to the host's loop.
+ * cannot be delivered within {@link #TIMEOUT_MS} is dropped, so that a fault never refuses an
+ * environment that is within its quota. Confined to the host's loop.
  */
 final class QuotaExchange {
   private static final long TIMEOUT_MS = 1_000;
@@ -30,9 +30,12 @@ final class QuotaExchange {
       RpcMethod.ofJson("writer.charge-quotas", Charges.class, Boolean.class);
 
   private final SupervisorContext host;
+  private final BiConsumer<Integer, Long> onDrop;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  QuotaExchange(SupervisorContext host) {
+  /** {@code onDrop} gets the environment ID and event count of each charge that a peer misses. */
+  QuotaExchange(SupervisorContext host, BiConsumer<Integer, Long> onDrop) {
+    this.onDrop = onDrop;
     this.host = host;
   }
 
@@ -81,13 +84,19 @@ final class QuotaExchange {
       }
       // A frozen peer receives all queued calls at once, so they stay empty until it replies.
       Charges charges = new Charges(hasFailed ? Map.of() : Map.copyOf(pendingCounts));
+      if (hasFailed) {
+        pendingCounts.forEach(onDrop);
+      }
       pendingCounts.clear();
       isBusy = true;
       host.loop()
           .onCompletion(
               host.transport().callNode(name, CHARGE, charges, TIMEOUT_MS),
               _ -> finishCall(false),
-              _ -> finishCall(true));
+              _ -> {
+                charges.eventCounts().forEach(onDrop);
+                finishCall(true);
+              });
     }
 
     private void finishCall(boolean isFailure) {

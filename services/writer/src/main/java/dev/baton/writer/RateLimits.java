@@ -36,6 +36,7 @@ final class RateLimits {
   private final TableCache<Environment> environments;
   private final FeatureGate features;
   private final QuotaExchange exchange;
+  private final QuotaDemand demand = new QuotaDemand();
   private final TrafficMeter meter;
   private final Map<Flow, TokenBucket> quotaBuckets = new HashMap<>();
   private final Map<Flow, TokenBucket> throttleBuckets = new HashMap<>();
@@ -46,19 +47,13 @@ final class RateLimits {
     this.loop = host.loop();
     this.environments = host.environments();
     this.features = host.features();
-    this.exchange = new QuotaExchange(host);
+    this.exchange = new QuotaExchange(host, this::estimatePeerCharge);
     this.meter = meter;
   }
 
   void serveMethods(NodeContext node) {
     node.health().addConditionSource(this::listConditions);
-    exchange.serveMethod(
-        node,
-        (environmentId, eventCount) ->
-            environments
-                .getValue(environmentId)
-                .flatMap(this::refillSharedBucket)
-                .ifPresent(bucket -> bucket.takeTokens(eventCount)));
+    exchange.serveMethod(node, this::applyPeerCharge);
   }
 
   /** Returns why a new {@code batch} is refused, or null. */
@@ -68,6 +63,7 @@ final class RateLimits {
     Environment environment = environments.getValue(flow.environmentId()).orElse(null);
     if (environment != null
         && !refillQuotaBucket(environment, partition).map(TokenBucket::hasTokens).orElse(true)) {
+      recordDemand(environment, batch, true);
       return "the environment exceeds its max_events_per_second of "
           + environment.resolveIngestion().maxEventsPerSecond();
     }
@@ -92,7 +88,10 @@ final class RateLimits {
     long load = UsageMethods.measureLoad(batch);
     environments
         .getValue(flow.environmentId())
-        .ifPresent(environment -> chargeQuota(environment, partition, batch.eventCount()));
+        .ifPresent(environment -> {
+          recordDemand(environment, batch, false);
+          chargeQuota(environment, partition, batch.eventCount());
+        });
     Optional.ofNullable(throttleBuckets.get(flow)).ifPresent(bucket -> bucket.takeTokens(load));
     TrafficMeter.Counts counts = meter.getCounts(flow, loop.monotonicMs());
     counts.eventCount += batch.eventCount();
@@ -108,6 +107,7 @@ final class RateLimits {
             nowMs + THROTTLE_TIMEOUT_MS);
     throttleBuckets.keySet().retainAll(throttles.maxLoads().keySet());
     quotaBuckets.values().removeIf(bucket -> bucket.isFull(nowMs));
+    demand.removeIdleEntries(nowMs);
   }
 
   private List<NodeCondition> listConditions() {
@@ -116,6 +116,30 @@ final class RateLimits {
         .filter(throttle -> throttle.getValue() != Throttle.RULE_BACKLOG)
         .map(throttle -> describeThrottle(throttle.getKey(), throttle.getValue()))
         .toList();
+  }
+
+  private void applyPeerCharge(int environmentId, long eventCount) {
+    environments
+        .getValue(environmentId)
+        .flatMap(this::refillSharedBucket)
+        .ifPresent(bucket -> bucket.takeTokens(eventCount));
+  }
+
+  /**
+   * Assumes that an unreachable peer has admitted as much as this node. That could refuse an
+   * environment within its quota, so it applies only to one that exceeds the quota here.
+   */
+  private void estimatePeerCharge(int environmentId, long eventCount) {
+    if (demand.exceedsQuota(environmentId, loop.monotonicMs())) {
+      applyPeerCharge(environmentId, eventCount);
+    }
+  }
+
+  private void recordDemand(Environment environment, Batch batch, boolean isRefused) {
+    Long quota = environment.resolveIngestion().maxEventsPerSecond();
+    if (quota != null) {
+      demand.recordBatch(batch, isRefused, quota, loop.monotonicMs());
+    }
   }
 
   private void chargeQuota(Environment environment, int partition, int eventCount) {

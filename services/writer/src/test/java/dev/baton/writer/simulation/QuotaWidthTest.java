@@ -65,8 +65,43 @@ class QuotaWidthTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K55", message = "events admitted during the cut")
   void writersThatCannotReachEachOtherShareTheQuota() {
+    isolateWriters();
+
+    sendBatches(3, 20_000, 30);
+
+    assertThat(countAckedEvents())
+        .as("events admitted during the cut")
+        .isLessThanOrEqualTo(35 * QUOTA);
+  }
+
+  @Test
+  void isolatedWriterAdmitsTheWholeQuotaOnceTheExcessHasEnded() {
+    isolateWriters();
+    sendBatches(3, 20_000, 10);
+    sendBatches(1, 900, 10);
+    long earlierCount = countAckedEvents();
+    int earlierBatchCount = acks.size();
+
+    sendBatches(1, 900, 20);
+
+    assertThat(countAckedEvents() - earlierCount)
+        .isEqualTo((long) BATCH_SIZE * (acks.size() - earlierBatchCount));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K55", message = "events admitted during the cut")
+  void isolatedWritersThatAreEachBelowTheQuotaShareIt() {
+    isolateWriters();
+
+    sendBatches(3, 1_800, 30);
+
+    assertThat(countAckedEvents())
+        .as("events admitted during the cut")
+        .isLessThanOrEqualTo(35 * QUOTA);
+  }
+
+  private void isolateWriters() {
     createEnvironment(3);
     cluster
         .network()
@@ -79,12 +114,6 @@ class QuotaWidthTest {
                 60_000));
     entryNode = "reader-0";
     cluster.startNode(entryNode);
-
-    sendBatches(3, 20_000, 30);
-
-    assertThat(countAckedEvents())
-        .as("events admitted during the cut")
-        .isLessThanOrEqualTo(35 * QUOTA);
   }
 
   private void createEnvironment(int width) {
