@@ -11,8 +11,19 @@ protobuf's classes showed that unknown fields then made equal values differ.
 
 **Two bugs of the first fix,** found by a model testing it. The new field made a running series a second one at the upgrade, so a counter's whole total counted again
 (storefix-1). The second attempt gave it only to series that start after the finalization. A gauge's first restart then looked like a second series, and its `SUM` doubled
-(storefix-9). So only a cluster that was created at level 4 keeps hidden values, and the bug remains on upgraded ones. Not tried: a series ID that ignores these fields
-unless two points would collide. The kept value
+(storefix-9). The kept value
 also replaced a real attribute named `resource.NAME` (storefix-3), which now wins.
 
-**Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesOfAnUpgradedClusterKeepsItsFields` and `hiddenValueReplacesNoAttributeOfItsNewName`.
+**Upgraded clusters,** which at first kept the bug, now change each kind of series where a query can follow. The change depends only on a point's own times, so all ingest nodes agree. It is due 10 minutes after the finalization.
+
+| Series | Gets the fields | Why the answer stays right |
+| --- | --- | --- |
+| Delta | By the point's time | Its identity is irrelevant. |
+| Counter or histogram | By its start time | A new start time is a new series anyway. Until then, only resources with equal start times are merged. |
+| Gauge or up-down counter | By the point's time, and for a day with `meta.added.FIELD` | A series ID is a sum of hashes, so the scan subtracts those fields, and ends the former series at the time of the change. A series that really lacks them continues with its next point. |
+| Counter without a start time | By the point's time | It does not, once: the first new point is a baseline, with `first_point_omitted`. The merged series has no valid baseline to offer. |
+
+An ID that ignores the fields unless two points collide would have needed both IDs in the scan's reply, and a guess at what a collision is.
+
+**Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesOfAnUpgradedClusterChangesOnlyWhereQueriesCanFollow`, `resourcesOfAnUpgradedClusterStayDistinct` and `hiddenValueReplacesNoAttributeOfItsNewName`;
+`MetricHistoryTest.levelCountsOnceWhenIngestAddsHiddenValuesToIt`.

@@ -85,6 +85,8 @@ public enum Feature {
   /** A user's consumer has a random ID in its checkpoint and in its registration. */
   OUTPUT_IDS(4),
   HIDDEN_ATTRIBUTES(4),
+  /** A data point may have {@code meta.sdk_exporter}, which is no part of its series. */
+  SDK_EXPORTER_FLAGS(4),
 
   /** Controllers ping each other, and two avoid a leader whose links lose packets. */
   CONTROLLER_PINGS(4),

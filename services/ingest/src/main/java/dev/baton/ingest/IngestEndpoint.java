@@ -11,6 +11,7 @@ import dev.baton.ingest.admission.RefusalCache;
 import dev.baton.ingest.admission.RequestMemoryPool;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EncodedRequest;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.SizeLimitException;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.protocol.Protocol;
@@ -20,6 +21,7 @@ import dev.baton.log.Position;
 import dev.baton.log.map.MappedAppender;
 import dev.baton.log.map.PartitionMap;
 import dev.baton.metadata.registry.ApiKey;
+import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.node.KeyAuthenticator;
 import dev.baton.node.PartitionMaps;
@@ -33,10 +35,12 @@ import dev.baton.transport.http.StreamingHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request of one protocol from its head to its ack: admit, buffer, encode, append. */
@@ -65,7 +69,7 @@ final class IngestEndpoint implements StreamingHandler {
       MappedAppender appender,
       UsageCounters usage,
       FeatureGate features,
-      BooleanSupplier keepsHiddenAttributes,
+      Supplier<Optional<ClusterSettings>> settings,
       BooleanSupplier arePeersPreferable,
       int maxBodyBytes) {}
 
@@ -209,7 +213,11 @@ final class IngestEndpoint implements StreamingHandler {
           payload.bytes(),
           System.currentTimeMillis(),
           pipeline.features().level(),
-          pipeline.keepsHiddenAttributes().getAsBoolean());
+          pipeline
+              .settings()
+              .get()
+              .map(settings -> MetricOptions.create(settings, head.header("user-agent")))
+              .orElse(MetricOptions.NO_FIELDS));
     }
 
     private CompletableFuture<HttpResponse> appendBatch(EncoderPool.Result encoded) {

@@ -1,7 +1,6 @@
 package dev.baton.ingest;
 
 import dev.baton.common.EventLoop;
-import dev.baton.common.Feature;
 import dev.baton.common.MemoryPlan;
 import dev.baton.common.MemoryPool;
 import dev.baton.common.Service;
@@ -36,9 +35,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Serves OTLP and the Events API on a node's client port. */
@@ -81,7 +81,7 @@ public final class IngestService {
             new MappedAppender(windows, loop),
             usage,
             node.cluster().watchFeatures(),
-            watchHiddenAttributes(node),
+            watchSettings(node),
             () -> node.health().hasFailedLinks() || node.health().isAboveShare(),
             maxBodyBytes);
     MeterRegistry meters = node.cluster().meters();
@@ -142,14 +142,8 @@ public final class IngestService {
             "team", Map.of("name", "Baton", "slug", "baton")));
   }
 
-  private static BooleanSupplier watchHiddenAttributes(NodeContext node) {
+  private static Supplier<Optional<ClusterSettings>> watchSettings(NodeContext node) {
     TableCache<ClusterSettings> cache = node.cluster().awaitTable(Tables.SETTINGS);
-    return () ->
-        cache
-            .getValue(Tables.SINGLETON_KEY)
-            .filter(settings ->
-                settings.resolveFeatureLevel() >= Feature.HIDDEN_ATTRIBUTES.level()
-                    && settings.level4TimeMs() == null)
-            .isPresent();
+    return () -> cache.getValue(Tables.SINGLETON_KEY);
   }
 }

@@ -11,6 +11,7 @@ import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
 import dev.baton.ingest.decode.Limits;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.events.EventsDecoder;
@@ -90,7 +91,7 @@ class BatchFuzzTest {
             new Slice(body, 0, body.length),
             ARRIVAL_TIME.toEpochMilli(),
             seed % 5 == 0 ? FeatureGate.INITIAL_LEVEL : FeatureGate.SUPPORTED_LEVEL,
-            true);
+            MetricOptions.DEFAULT);
     Batch batch = reusedEncoder.encodeBatch(request).batch();
     assertThat(TestBatches.readEvents(batch)).as("seed %d", seed).isEqualTo(expected);
     try (BatchEncoder newEncoder = new BatchEncoder(Limits.MAX_REQUEST_BYTES)) {

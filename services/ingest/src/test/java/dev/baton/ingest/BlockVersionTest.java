@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.events.EventsDecoder;
@@ -26,7 +27,7 @@ class BlockVersionTest {
             new Slice(body, 0, body.length),
             0,
             featureLevel,
-            true);
+            MetricOptions.DEFAULT);
     try (BatchEncoder encoder = new BatchEncoder(1 << 20)) {
       assertThat(encoder.encodeBatch(request).batch().payload()[VERSION_OFFSET])
           .isEqualTo(expectedVersion);

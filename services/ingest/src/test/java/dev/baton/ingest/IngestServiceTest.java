@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -229,7 +230,7 @@ class IngestServiceTest extends IngestNodeFixture {
               new MappedAppender(new AppendWindows(log, () -> 1, 56 << 20), loop),
               new UsageCounters(),
               FeatureGate.ALL_ENABLED,
-              () -> true,
+              Optional::empty,
               () -> false,
               8 << 20);
       node.http()

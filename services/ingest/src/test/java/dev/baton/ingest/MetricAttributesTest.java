@@ -4,7 +4,7 @@ import static dev.baton.ingest.OtlpRequests.formatAttribute;
 import static dev.baton.ingest.OtlpRequests.wrapRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
 import dev.baton.ingest.otlp.Signal;
 import dev.baton.metadata.MetadataStore;
@@ -72,26 +72,49 @@ class MetricAttributesTest extends IngestNodeFixture {
     }
   }
 
+  /** The cluster is finalized at second 1,000, so series change at second 1,600. */
   @ParameterizedTest
-  @CsvSource({"0", "999", "1100"})
-  void seriesOfAnUpgradedClusterKeepsItsFields(long startSecond) {
+  @CsvSource({
+    "gauge, false, 0, 1599, false, false",
+    "gauge, false, 999, 1600, true, true",
+    "gauge, false, 999, 90000, true, false",
+    "sum, false, 999, 1600, true, true",
+    "sum, true, 999, 90000, false, false",
+    "sum, true, 1600, 1700, true, false",
+    "sum, true, 0, 1599, false, false",
+    "sum, true, 0, 1600, true, false",
+    "histogram, false, 999, 90000, false, false"
+  })
+  void seriesOfAnUpgradedClusterChangesOnlyWhereQueriesCanFollow(
+      String type,
+      boolean isMonotonic,
+      long startSecond,
+      long second,
+      boolean hasHiddenValue,
+      boolean hasMarker) {
     storeUpgradedSettings();
-    String point =
-        "{'startTimeUnixNano':%de9,'attributes':[%s]}"
-            .formatted(startSecond, formatAttribute("host", "db"));
 
-    postJson("/v1/metrics", wrapRecords(Signal.METRICS, formatAttribute("host", "web"), point));
+    JsonNode data = sendPoint(type, isMonotonic, startSecond, second, "curl");
 
-    assertThat(
-            TestBatches.readEvents(log.appends.getFirst().batch())
-                .getFirst()
-                .required("data")
-                .has("resource.host"))
-        .isFalse();
+    assertThat(data.has("resource.host")).isEqualTo(hasHiddenValue);
+    assertThat(data.path("meta.added.resource.host").asLong())
+        .isEqualTo(hasMarker ? 1_600_000_000_000L : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OTel-OTLP-Exporter-JavaScript/0.200.0, 50, true",
+    "OTel-OTLP-Exporter-JavaScript/0.200.0, 51, false",
+    "OpenTelemetry Collector Contrib/0.120.0 (linux/amd64), 50, false"
+  })
+  void pointAtItsStartTimeSaysThatAnSdkSentIt(String userAgent, long second, boolean expected) {
+    storeUpgradedSettings();
+
+    assertThat(sendPoint("sum", true, 50, second, userAgent).has("meta.sdk_exporter"))
+        .isEqualTo(expected);
   }
 
   @Test
-  @ExpectedFailure(bug = "connectors-3", message = "points of two resources")
   void resourcesOfAnUpgradedClusterStayDistinct() {
     storeUpgradedSettings();
     for (String host : List.of("web-1", "web-2")) {
@@ -105,6 +128,25 @@ class MetricAttributesTest extends IngestNodeFixture {
         .map(append -> TestBatches.readEvents(append.batch()).getFirst().get("data"))
         .as("points of two resources")
         .doesNotHaveDuplicates();
+  }
+
+  /** Returns the stored fields of a cumulative point whose attribute hides the resource's. */
+  private JsonNode sendPoint(
+      String type, boolean isMonotonic, long startSecond, long second, String userAgent) {
+    String body =
+        """
+        {'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[{'name':'m','%s':{
+          %s'dataPoints':[{'startTimeUnixNano':%de9,'timeUnixNano':%de9,'attributes':[%s]}]}}]}]}]}
+        """
+            .formatted(
+                formatAttribute("host", "web"),
+                type,
+                isMonotonic ? "'isMonotonic':true," : "",
+                startSecond,
+                second,
+                formatAttribute("host", "db"));
+    postJson("/v1/metrics", body, "User-Agent", userAgent);
+    return TestBatches.readEvents(log.appends.getFirst().batch()).getFirst().required("data");
   }
 
   private void storeUpgradedSettings() {

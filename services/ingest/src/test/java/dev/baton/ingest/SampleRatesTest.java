@@ -11,6 +11,7 @@ import dev.baton.common.FeatureGate;
 import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.events.EventsDecoder;
@@ -113,7 +114,7 @@ final class SampleRatesTest {
                   slice,
                   arrivalTimeMs,
                   FeatureGate.SUPPORTED_LEVEL,
-                  true))
+                  MetricOptions.DEFAULT))
           .batch();
     }
   }

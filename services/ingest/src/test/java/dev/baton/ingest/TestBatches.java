@@ -15,6 +15,7 @@ import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
 import dev.baton.ingest.decode.EncodedRequest;
 import dev.baton.ingest.decode.Limits;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.log.Batch;
@@ -56,7 +57,7 @@ public final class TestBatches {
             new Slice(padded, 5, body.length),
             ARRIVAL_TIME.toEpochMilli(),
             FeatureGate.INITIAL_LEVEL,
-            true));
+            MetricOptions.DEFAULT));
   }
 
   public static List<JsonNode> decodeEvents(BodyDecoder decoder, byte[] body) {

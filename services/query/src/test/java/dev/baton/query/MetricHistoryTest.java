@@ -16,6 +16,7 @@ import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.RowSelection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +148,51 @@ final class MetricHistoryTest {
     assertAnswer(calculate("SUM", 120), "15", "restart_assumed");
   }
 
-  /** The JavaScript SDK can send this, and a Collector's point of unknown age looks the same. */
+  @Test
+  void firstExportWithinOneClockTickCountsIfAnSdkSentIt() {
+    TestMetric counter = COUNTER.withStart(600);
+    sendRisingPoints(counter, 1010, 9, 1);
+    sendPoint(counter.withField("meta.sdk_exporter", true).withValue(1000), 600);
+
+    assertAnswer(calculate("SUM", 2 * HOUR), "1090", "first_point_counted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gauge", "sum"})
+  void levelCountsOnceWhenIngestAddsHiddenValuesToIt(String type) {
+    TestMetric level = TestMetric.createOld("m", type).withField("host", "db");
+    TestMetric otherLevel = level.withField("host", "cache");
+    long changeNs = TimeUnit.SECONDS.toNanos(NOW_SECONDS - 25);
+    sendPoint(level.withValue(5), 30);
+    sendPoint(otherLevel.withValue(100), 30);
+    for (String host : List.of("web-1", "web-2")) {
+      TestMetric changed = level.withField("resource.host", host).withField("scope.host", "proxy");
+      sendPoint(
+          changed
+              .withField("meta.added.resource.host", changeNs)
+              .withField("meta.added.scope.host", changeNs)
+              .withValue(6),
+          20);
+      sendPoint(changed.withValue(7), 18);
+    }
+    assertAnswer(calculate("SUM", HOUR), "114");
+
+    // The resource of this one has no other value to hide.
+    sendPoint(level.withValue(1_000), 17);
+    assertAnswer(calculate("SUM", HOUR), "1114");
+  }
+
+  @Test
+  void counterWithoutAStartTimeMissesOneIntervalWhenIngestAddsHiddenValuesToIt() {
+    TestMetric counter = COUNTER.withField("metric.start_time_unix_nano", 0L);
+    sendRisingPoints(counter, 1_000, 10, 6);
+    sendRisingPoints(counter.withField("resource.host", "web"), 1_050, 5, 1);
+
+    assertAnswer(calculate("SUM", 450), "60", "first_point_omitted");
+    assertAnswer(calculate("SUM", 270), "40");
+  }
+
+  /** A Collector forwards this from a JavaScript SDK, and its point of unknown age is equal. */
   @Test
   @ExpectedFailure(bug = "K19", message = "expected: \"1090\".*but was: \"90\"")
   void firstExportWithinOneClockTickCountsWithoutAnSdkAttribute() {

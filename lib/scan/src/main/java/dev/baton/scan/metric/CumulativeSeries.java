@@ -286,7 +286,10 @@ public final class CumulativeSeries<P> {
 
   private SeriesPoints getOrCreateSeries(
       long seriesId, long startNs, long processId, boolean isFromSdk) {
-    return seriesById.computeIfAbsent(
-        seriesId, _ -> new SeriesPoints(startNs, processId, isFromSdk, memory));
+    SeriesPoints series =
+        seriesById.computeIfAbsent(seriesId, _ -> new SeriesPoints(startNs, processId, memory));
+    // Only the first point may say so.
+    series.isFromSdk |= isFromSdk;
+    return series;
   }
 }

@@ -120,6 +120,14 @@ public final class LastValues {
               "gauge".equals(types[position]) ? 0 : startsNs[position]),
           new Sample(timesNs[position], value));
     }
+    MetricField.findFormerSeries(block, rows, seriesIds)
+        .forEach((position, former) ->
+            addSample(
+                new Key(
+                    MetricField.removeStart(former.seriesId(), startsNs[position]),
+                    cells[position],
+                    "gauge".equals(types[position]) ? 0 : startsNs[position]),
+                new Sample(former.endNs(), END_MARKER)));
   }
 
   /** Adds the values of {@code source}, with each cell mapped through {@code targetCells}. */

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.block.Block;
 import dev.baton.block.Column;
+import dev.baton.block.ValueType;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.ValueHashes;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,13 @@ public final class MetricField {
 
   /** These may change within a series. */
   private static final Set<String> DESCRIPTIVE_FIELDS =
-      Set.of("metric.exemplars", "metric.description");
+      Set.of("metric.exemplars", "metric.description", PointFields.SDK_EXPORTER);
+
+  /** Precedes the name of a field that ingest has added to a running series. Holds that time. */
+  private static final String ADDED_PREFIX = "meta.added.";
+
+  /** The ID that a point's series had until {@code endNs}, when ingest added fields to it. */
+  record FormerSeries(long seriesId, long endNs) {}
 
   private final String name;
 
@@ -117,7 +126,9 @@ public final class MetricField {
         ValueHashes.hashValues(block.datasetColumn(), rows.readValues(block.datasetColumn()));
     for (Column column : block.listColumns()) {
       String field = column.name();
-      if (DESCRIPTIVE_FIELDS.contains(field) || isValueField(field, false)) {
+      if (DESCRIPTIVE_FIELDS.contains(field)
+          || field.startsWith(ADDED_PREFIX)
+          || isValueField(field, false)) {
         continue;
       }
       boolean isAlwaysAttribute = !isValueField(field, true);
@@ -132,6 +143,36 @@ public final class MetricField {
       }
     }
     return seriesIds;
+  }
+
+  /** Returns the former series by position. {@code seriesIds} is from {@link #hashSeries}. */
+  static Map<Integer, FormerSeries> findFormerSeries(
+      Block block, RowSelection rows, long[] seriesIds) {
+    Map<Integer, FormerSeries> formerSeries = new HashMap<>();
+    for (Column marker : block.listColumns()) {
+      if (marker.type() != ValueType.LONG || !marker.name().startsWith(ADDED_PREFIX)) {
+        continue;
+      }
+      String field = marker.name().substring(ADDED_PREFIX.length());
+      long[] timesNs = new PointFields(block, rows).readIntegers(marker.name());
+      for (Column column : block.findColumns(field.getBytes(UTF_8))) {
+        ColumnValues values = rows.readValues(column);
+        long[] hashes = ValueHashes.hashValues(column, values);
+        for (int i = 0; i < hashes.length; i++) {
+          int position = values.positions()[i];
+          if (timesNs[position] != 0) {
+            FormerSeries known = formerSeries.get(position);
+            long seriesId = known == null ? seriesIds[position] : known.seriesId();
+            formerSeries.put(
+                position,
+                new FormerSeries(
+                    seriesId - ValueHashes.combineHashes(hashName(field), hashes[i]),
+                    timesNs[position]));
+          }
+        }
+      }
+    }
+    return formerSeries;
   }
 
   /** Returns the ID that the series {@code seriesId} would have without its start time. */

@@ -20,6 +20,9 @@ record PointFields(Block block, RowSelection rows) {
   static final String START_TIME = "metric.start_time_unix_nano";
   static final String TYPE = "metric.type";
 
+  /** Ingest sets it on a point that starts at its own time, if an SDK has sent the request. */
+  static final String SDK_EXPORTER = "meta.sdk_exporter";
+
   /** Stored events do not mark the attributes of their resource, so these stand for it. */
   private static final Pattern RESOURCE_FIELD =
       Pattern.compile(
@@ -58,11 +61,12 @@ record PointFields(Block block, RowSelection rows) {
   boolean[] readSdkFlags() {
     @Nullable String[] languages = readTexts("telemetry.sdk.language");
     @Nullable String[] scopes = readTexts("library.name");
+    @Nullable String[] exporters = readTexts(SDK_EXPORTER);
     boolean[] flags = new boolean[rows.size()];
     for (int position = 0; position < flags.length; position++) {
       String scope = Objects.requireNonNullElse(scopes[position], "");
       flags[position] =
-          languages[position] != null
+          (languages[position] != null || exporters[position] != null)
               && !scope.contains("opentelemetry-collector")
               && !scope.startsWith("otelcol");
     }

@@ -27,17 +27,16 @@ final class SeriesPoints {
   final long processId;
 
   /** Whether a point that starts at its own time may be an SDK's first export. */
-  final boolean isFromSdk;
+  boolean isFromSdk;
 
   private final MemoryMeter memory;
   private ByteBuffer entries = ByteBuffer.allocate(0);
   private List<Entry> oldEntries = List.of();
   private long listedBytes;
 
-  SeriesPoints(long startNs, long processId, boolean isFromSdk, MemoryMeter memory) {
+  SeriesPoints(long startNs, long processId, MemoryMeter memory) {
     this.startNs = startNs;
     this.processId = processId;
-    this.isFromSdk = isFromSdk;
     this.memory = memory;
     memory.addBytes(SERIES_BYTES);
   }

@@ -7,8 +7,6 @@ import dev.baton.common.FeatureGate;
  *
  * @param idempotencyKey empty if the client sent none
  * @param featureLevel the cluster's level at the arrival, which selects the format
- * @param keepsHiddenAttributes false on a cluster from before feature level 4, where a new field
- *     would split the stored metric series
  */
 public record Submission(
     int environmentId,
@@ -18,7 +16,7 @@ public record Submission(
     Slice body,
     long arrivalTimeMs,
     int featureLevel,
-    boolean keepsHiddenAttributes) {
+    MetricOptions metricOptions) {
   public Submission(
       int environmentId,
       String idempotencyKey,
@@ -34,7 +32,7 @@ public record Submission(
         body,
         arrivalTimeMs,
         FeatureGate.SUPPORTED_LEVEL,
-        true);
+        MetricOptions.DEFAULT);
   }
 
   FeatureGate features() {

@@ -27,7 +27,7 @@ final class HiddenAttributes {
   /**
    * An attribute at {@code depth} hides the value at {@code start}, which goes to {@code field}.
    */
-  private record Hidden(int depth, int field, int start, int end) {}
+  private record Hidden(int depth, String name, int field, int start, int end) {}
 
   private final ProtoReader input;
   private final EventSink sink;
@@ -62,8 +62,13 @@ final class HiddenAttributes {
     readInnerAttributes(METRIC, metadataTag);
   }
 
-  /** Call before the point's own fields are put, so that those keep their names. */
-  void putHiddenValues(int attributesTag) {
+  /**
+   * Call before the point's own fields are put, so that those keep their names.
+   *
+   * @param addedTimeNs if positive, each new field F gets it as {@code meta.added.F}, from which a
+   *     query learns that the series without those fields ended then
+   */
+  void putHiddenValues(int attributesTag, long addedTimeNs) {
     int start = input.position();
     int length = input.remainingBytes();
     readInnerAttributes(POINT, attributesTag);
@@ -71,6 +76,10 @@ final class HiddenAttributes {
       if (!resourceValues.containsKey(hidden.field()) && !scopeValues.containsKey(hidden.field())) {
         input.restoreMessage(hidden.start(), hidden.end() - hidden.start());
         fields.copyAnyValue(hidden.field());
+        if (addedTimeNs > 0) {
+          byte[] name = ("meta.added." + hidden.name()).getBytes(UTF_8);
+          sink.builder().putLong(sink.resolveField(name, 0, name.length), addedTimeNs);
+        }
       }
     }
     input.restoreMessage(start, length);
@@ -120,9 +129,11 @@ final class HiddenAttributes {
     if (outer != null
         && !(outer.memberTag() == value.memberTag() && outer.member().equals(value.member()))) {
       String prefix = outer.depth() == RESOURCE ? "resource." : "scope.";
-      byte[] name = (prefix + new String(input.array, keyOffset, keyLength, UTF_8)).getBytes(UTF_8);
+      String name = prefix + new String(input.array, keyOffset, keyLength, UTF_8);
+      byte[] bytes = name.getBytes(UTF_8);
       hiddenValues.add(
-          new Hidden(depth, sink.resolveField(name, 0, name.length), outer.start(), outer.end()));
+          new Hidden(
+              depth, name, sink.resolveField(bytes, 0, bytes.length), outer.start(), outer.end()));
     }
   }
 }

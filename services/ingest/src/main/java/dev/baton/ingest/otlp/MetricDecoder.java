@@ -43,6 +43,13 @@ final class MetricDecoder implements RecordDecoder {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int MAX_NAME_BYTES = 4_096;
+
+  /** Exceeds any export interval, so a level's first point after a change of identity marks it. */
+  private static final long CHANGE_MARK_NS = 86_400 * NANOS_PER_SECOND;
+
+  /** Tells queries that a point which starts at its own time may be an SDK's first export. */
+  private static final byte[] SDK_EXPORTER = "meta.sdk_exporter".getBytes(UTF_8);
+
   private static final List<byte[]> TEMPORALITIES =
       RecordDecoder.encodeNames("delta", "cumulative");
 
@@ -61,6 +68,7 @@ final class MetricDecoder implements RecordDecoder {
   private String name = "";
   private int metricBytes;
   private boolean isDelta;
+  private boolean isRunningTotal;
 
   MetricDecoder(ProtoReader input, FieldWriter fields, EventSink sink, boolean isSignalCertain) {
     this.isSignalCertain = isSignalCertain;
@@ -215,7 +223,10 @@ final class MetricDecoder implements RecordDecoder {
     if (temporality >= 1 && temporality <= TEMPORALITIES.size()) {
       fields.putConstant(Field.METRIC_TEMPORALITY, TEMPORALITIES.get((int) temporality - 1));
     }
-    if (input.seekFieldFrom(start, IS_MONOTONIC) && input.readVarint() != 0) {
+    boolean isMonotonic = input.seekFieldFrom(start, IS_MONOTONIC) && input.readVarint() != 0;
+    isRunningTotal =
+        !isDelta && !type.name().equals("gauge") && (isMonotonic || !type.name().equals("sum"));
+    if (isMonotonic) {
       builder.putBoolean(fields.resolveField(Field.METRIC_MONOTONIC), true);
     }
     int[] measureFields = new int[type.measures().size()];
@@ -243,9 +254,13 @@ final class MetricDecoder implements RecordDecoder {
     if (startTimeNs > 0) {
       builder.putLong(fields.resolveField(Field.METRIC_START_TIME), startTimeNs);
     }
-    if (sink.keepsHiddenAttributes()) {
-      input.rewindTo(start);
-      hiddenAttributes.putHiddenValues(type.attributesTag());
+    input.rewindTo(start);
+    putHiddenValues(type, startTimeNs, timeNs > 0 ? timeNs : sink.arrivalTimeNs());
+    if (isRunningTotal
+        && startTimeNs > 0
+        && startTimeNs == timeNs
+        && sink.metricOptions().isFromSdkExporter()) {
+      builder.putBoolean(sink.resolveField(SDK_EXPORTER, 0, SDK_EXPORTER.length), true);
     }
     long flags = input.seekFieldFrom(start, type.flagsTag()) ? input.readVarint() : 0;
     if ((flags & NO_RECORDED_VALUE) == 0) {
@@ -276,6 +291,18 @@ final class MetricDecoder implements RecordDecoder {
       sink.identity().markSelfIdentifying();
     }
     fields.endEvent(sharedBytes + input.position() - start);
+  }
+
+  /**
+   * On an upgraded cluster, the new fields change the identity of a series. A running total changes
+   * it only with its start time, because it would count again. A level marks the change.
+   */
+  private void putHiddenValues(MetricType type, long startTimeNs, long timeNs) {
+    long changeNs = sink.metricOptions().hiddenAttributesStartNs();
+    if ((isRunningTotal && startTimeNs > 0 ? startTimeNs : timeNs) >= changeNs) {
+      boolean marksChange = !isRunningTotal && !isDelta && timeNs - changeNs < CHANGE_MARK_NS;
+      hiddenAttributes.putHiddenValues(type.attributesTag(), marksChange ? changeNs : 0);
+    }
   }
 
   /**

@@ -1,0 +1,39 @@
+package dev.baton.ingest.decode;
+
+import dev.baton.common.Feature;
+import dev.baton.common.FeatureGate;
+import dev.baton.metadata.registry.ClusterSettings;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the fields that ingest adds to the data points of one request.
+ *
+ * @param hiddenAttributesStartNs from this time on, series keep the outer values that an attribute
+ *     replaces. It is 0 on a cluster that was created at feature level 4
+ * @param isFromSdkExporter whether an SDK sent the request, and its points may say so
+ */
+public record MetricOptions(long hiddenAttributesStartNs, boolean isFromSdkExporter) {
+  public static final MetricOptions DEFAULT = new MetricOptions(0, false);
+  public static final MetricOptions NO_FIELDS = new MetricOptions(Long.MAX_VALUE, false);
+
+  /** Lets all ingest nodes see the finalization, and exceeds the lead of most senders' clocks. */
+  private static final long FINALIZATION_DELAY_MS = TimeUnit.MINUTES.toMillis(10);
+
+  /** OpenTelemetry specifies it for the User-Agent of an SDK's exporter. */
+  private static final String SDK_PRODUCT_PREFIX = "OTel-OTLP-Exporter-";
+
+  public static MetricOptions create(ClusterSettings settings, @Nullable String userAgent) {
+    FeatureGate features = settings::resolveFeatureLevel;
+    Long finalizationMs = settings.level4TimeMs();
+    long startNs =
+        finalizationMs == null
+            ? 0
+            : TimeUnit.MILLISECONDS.toNanos(finalizationMs + FINALIZATION_DELAY_MS);
+    return new MetricOptions(
+        features.isEnabled(Feature.HIDDEN_ATTRIBUTES) ? startNs : Long.MAX_VALUE,
+        features.isEnabled(Feature.SDK_EXPORTER_FLAGS)
+            && userAgent != null
+            && userAgent.contains(SDK_PRODUCT_PREFIX));
+  }
+}
