@@ -8,6 +8,7 @@ import dev.baton.common.Secrets;
 import dev.baton.ingest.decode.BatchEncoder;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.Compression;
+import dev.baton.ingest.decode.MetricOptions;
 import dev.baton.ingest.decode.Slice;
 import dev.baton.ingest.decode.Submission;
 import dev.baton.ingest.otlp.Signal;
@@ -100,7 +101,7 @@ final class BatonStore implements ColumnStore {
                 new Slice(body, 0, body.length),
                 System.currentTimeMillis(),
                 FeatureGate.SUPPORTED_LEVEL,
-                true))
+                MetricOptions.DEFAULT))
         .batch();
   }
 
