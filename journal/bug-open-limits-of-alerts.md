@@ -49,6 +49,9 @@ A resolution now waits for a minute after a `firing` request that timed out, and
 No complete fix is possible, because Alertmanager cannot fence a sender and a delay has no bound. A lifetime of minutes, as Prometheus gives its alerts, would
 turn each longer outage of the job nodes into a false resolution. **Test:** `RecipientOutageTest`; the rest is in `KnownAlertIssuesTest`.
 
+**sdks-3**, found by a model testing stock SDKs, was the mirror image: a resolution that timed out arrived after the next `firing`, and removed that alert for 49 s. The wait now
+applies in both directions. **Cost:** such a `firing` is up to 50 s late. A label for each incident would need no wait, but would change the identity of every open alert at an upgrade.
+
 ## operator-8: No resolution after the loss of the job state
 
 Open incidents were only in the log. `IncidentCopier` now copies those with webhooks into the metadata, and the empty state starts with their resolutions.

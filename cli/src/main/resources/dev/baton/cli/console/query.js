@@ -15,6 +15,11 @@ export const RANGE_LABELS = {
   604800: "Last 7 days",
 };
 const BUCKET_COUNT = 60;
+/** The SDKs' default export interval, and a multiple of the other usual ones. */
+const METRIC_BUCKET_SECONDS = 60;
+const METRIC_CHECK_LIFETIME_MS = 30_000;
+/** By dataset, column and range: `{ isMetric, timeMs }`. */
+const metricChecks = new Map();
 /** The answer, its results, a row, and its data. */
 const ROW_DATA_DEPTH = 4;
 const DEFAULT_QUERY = {
@@ -37,7 +42,7 @@ export function applyQueryDefaults(state) {
  * relative range starts on a bucket, which makes a refresh incremental.
  */
 export async function loadAggregation(query, nowMs, signal, { alignsRange = false } = {}) {
-  const granularity = Math.ceil(query.time_range / BUCKET_COUNT);
+  const granularity = await selectGranularity(query, nowMs, signal);
   const specification = {
     calculations: [{ op: query.op, column: query.column }],
     breakdowns: query.breakdowns,
@@ -83,6 +88,27 @@ export function describeRange({ time_range, end_time }) {
   return end_time === undefined
     ? (RANGE_LABELS[time_range] ?? `Last ${time_range} s`)
     : `Fixed range: ${time_range} s until ${formatDateTimeSeconds(end_time * 1000)}`;
+}
+
+/** A bucket of a metric's sum must have equally many exports of each series. */
+async function selectGranularity(query, nowMs, signal) {
+  const seconds = Math.ceil(query.time_range / BUCKET_COUNT);
+  const metricSeconds = Math.ceil(seconds / METRIC_BUCKET_SECONDS) * METRIC_BUCKET_SECONDS;
+  const needsCheck = query.op.endsWith("SUM") && query.column && metricSeconds !== seconds;
+  return needsCheck && (await isMetricColumn(query, nowMs, signal)) ? metricSeconds : seconds;
+}
+
+async function isMetricColumn(query, nowMs, signal) {
+  const key = JSON.stringify([query.dataset, query.column, query.time_range, query.end_time]);
+  if (!(nowMs - metricChecks.get(key)?.timeMs < METRIC_CHECK_LIFETIME_MS)) {
+    const filters = [
+      { column: "meta.signal_type", op: "=", value: "metric" },
+      { column: query.column, op: "exists" },
+    ];
+    const { events } = await loadEvents({ ...query, filters, event_limit: 1 }, nowMs, signal);
+    metricChecks.set(key, { isMetric: events.length > 0, timeMs: nowMs });
+  }
+  return metricChecks.get(key).isMetric;
 }
 
 /** Adds `sources` to each result, because a filter compares an array or object as its text. */

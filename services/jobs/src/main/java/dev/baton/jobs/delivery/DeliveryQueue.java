@@ -25,8 +25,12 @@ final class DeliveryQueue {
   private final Map<String, Delivery> refreshes = new LinkedHashMap<>();
   private final Set<String> busyChannels = new HashSet<>();
 
-  /** By channel, the time before which no resolution is sent. */
-  private final Map<String, Long> minResolutionTimesMs = new HashMap<>();
+  /**
+   * A request with {@code status} may arrive until {@code endMs}, and would undo the other status.
+   */
+  private record LateRequest(Notification.Status status, long endMs) {}
+
+  private final Map<String, LateRequest> lateRequestsByChannel = new HashMap<>();
 
   /** The requests in flight, by target and by server. */
   private final Map<String, Integer> requestCounts = new HashMap<>();
@@ -56,8 +60,10 @@ final class DeliveryQueue {
     deliveries = current;
   }
 
-  void delayResolution(String channel, long untilMs) {
-    minResolutionTimesMs.put(channel, untilMs);
+  /** Delays the next change of status in the channel of {@code delivery}. */
+  void addLateRequest(Delivery delivery, long untilMs) {
+    lateRequestsByChannel.put(
+        delivery.channel, new LateRequest(delivery.notification.status(), untilMs));
   }
 
   /** Finishes those resolutions that await their repeat and satisfy {@code isObsolete}. */
@@ -80,7 +86,7 @@ final class DeliveryQueue {
    * the due refreshes that are no longer current.
    */
   List<Delivery> listDue(long nowMs, Predicate<Notification> isCurrent) {
-    minResolutionTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+    lateRequestsByChannel.values().removeIf(request -> request.endMs() <= nowMs);
     refreshes
         .values()
         .removeIf(refresh ->
@@ -91,8 +97,7 @@ final class DeliveryQueue {
         .filter(delivery ->
             delivery.nextAttemptMs <= nowMs
                 && !delivery.isFinished
-                && !(delivery.notification.status() == Notification.Status.RESOLVED
-                    && minResolutionTimesMs.containsKey(delivery.channel))
+                && !awaitsLateRequest(delivery)
                 && !busyChannels.contains(delivery.channel))
         .sorted(
             Comparator.comparing(Delivery::isRepeat)
@@ -132,7 +137,12 @@ final class DeliveryQueue {
     return deliveries.isEmpty()
         && refreshes.isEmpty()
         && busyChannels.isEmpty()
-        && minResolutionTimesMs.isEmpty();
+        && lateRequestsByChannel.isEmpty();
+  }
+
+  private boolean awaitsLateRequest(Delivery delivery) {
+    LateRequest request = lateRequestsByChannel.get(delivery.channel);
+    return request != null && request.status() != delivery.notification.status();
   }
 
   private void addRequests(Delivery delivery, int count) {

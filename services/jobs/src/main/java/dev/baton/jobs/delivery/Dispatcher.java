@@ -193,18 +193,18 @@ public final class Dispatcher {
     delivery.isDropped = failure != null && isFinal(state, notification, failure);
     delivery.isFinished = failure == null || delivery.isDropped;
     delivery.nextAttemptMs = nowMs + BACKOFF.computeDelayMs(delivery.attemptCount);
-    // Alertmanager applies requests in the order of their arrival, so a late one fires the alert
-    // again.
+    // Alertmanager applies requests in the order of their arrival, so a late one undoes the next.
     if (notification.recipient().type() == Recipient.Protocol.ALERTMANAGER) {
-      if (notification.status() == Notification.Status.FIRING) {
-        // A success may be that of a relay, after this node's request has timed out.
-        if (nowMs - startMs
-            >= (failure == null
-                ? 1_000L * HttpNotificationSender.REQUEST_TIMEOUT_SECONDS
-                : MIN_TIMEOUT_MS)) {
-          queue.delayResolution(delivery.channel, startMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
-        }
-      } else if (failure == null && !delivery.awaitsRepeat) {
+      // A success may be that of a relay, after this node's request has timed out.
+      if (nowMs - startMs
+          >= (failure == null
+              ? 1_000L * HttpNotificationSender.REQUEST_TIMEOUT_SECONDS
+              : MIN_TIMEOUT_MS)) {
+        queue.addLateRequest(delivery, startMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
+      }
+      if (notification.status() == Notification.Status.RESOLVED
+          && failure == null
+          && !delivery.awaitsRepeat) {
         // It stays in the outbox until it is repeated, so that a successor repeats it too.
         delivery.awaitsRepeat = true;
         delivery.isFinished = false;

@@ -114,26 +114,32 @@ final class GapRecovery {
     LOG.warn(
         "The system partition has a gap; logging {}",
         survivingState == null ? "an empty job state" : "this node's job state");
-    CompletableFuture<byte[]> state =
-        survivingState == null
-            ? createEmptyState().thenApply(JobCodec::encodeSnapshot)
-            : CompletableFuture.completedFuture(survivingState);
     context
         .loop()
         .onCompletion(
-            state,
+            createNextState(survivingState),
             bytes ->
                 context.appendRecord(new JobRecord.Snapshot(gapEnd.orElseThrow(), bytes), follower),
             failure ->
                 LOG.warn("Cannot read the open incidents; retrying: {}", failure.toString()));
   }
 
-  /** An incident whose condition still holds begins again, so resolving all of them hides none. */
-  private CompletableFuture<JobState.Snapshot> createEmptyState() {
+  /** Returns {@code encoded}, or an empty state for null, with what the lost records did. */
+  private CompletableFuture<byte[]> createNextState(byte @Nullable [] encoded) {
+    if (!context.features().isEnabled(Feature.ALERT_HISTORY)) {
+      return CompletableFuture.completedFuture(
+          encoded == null ? JobCodec.encodeSnapshot(JobState.Snapshot.EMPTY) : encoded);
+    }
     long nowMs = context.loop().wallClockMs();
-    return context.features().isEnabled(Feature.ALERT_HISTORY)
-        ? IncidentCopier.readResolutions(context.metadata(), nowMs / 1000)
-            .thenApply(resolutions -> JobState.Snapshot.createAfterLoss(nowMs, resolutions))
-        : CompletableFuture.completedFuture(JobState.Snapshot.EMPTY);
+    return IncidentCopier.readIncidents(context.metadata())
+        .thenApplyAsync(
+            incidents -> {
+              JobState state =
+                  new JobState(
+                      encoded == null ? JobState.Snapshot.EMPTY : JobCodec.decodeSnapshot(encoded));
+              state.recordLoss(nowMs, incidents);
+              return JobCodec.encodeSnapshot(state.toSnapshot());
+            },
+            context.snapshotLoop());
   }
 }

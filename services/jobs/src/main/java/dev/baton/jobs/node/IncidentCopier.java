@@ -7,13 +7,13 @@ import dev.baton.jobs.rule.GroupKeys;
 import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.state.Incident;
 import dev.baton.jobs.state.JobCodec;
-import dev.baton.jobs.state.Notification;
 import dev.baton.jobs.state.RuleSet;
 import dev.baton.metadata.Change;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -24,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the incidents whose resolutions webhooks still expect into the metadata, and so into
- * backups. If the job state is lost, they are resolved from there. No notification waits for this
- * copy. Confined to the node's loop.
+ * Copies the incidents whose resolutions webhooks still expect, or whose groups may be silent, into
+ * the metadata, and so into backups. If the job state is lost, they are resolved from there. No
+ * notification waits for this copy. Confined to the node's loop.
  */
 final class IncidentCopier {
   private static final long COPY_INTERVAL_MS = 500;
@@ -64,21 +64,12 @@ final class IncidentCopier {
             context.loop(), "copy open incidents to the metadata", this::copyIncidents);
   }
 
-  /** Returns the resolutions, at {@code second}, of all copied incidents. */
-  static CompletableFuture<List<Notification>> readResolutions(
-      MetadataStore metadata, long second) {
+  static CompletableFuture<List<Incident>> readIncidents(MetadataStore metadata) {
     return metadata
         .readTable(TABLE)
         .thenApply(entries ->
             entries.values().stream()
                 .flatMap(entry -> JobCodec.decodeIncidents(entry.value().incidents()).stream())
-                .flatMap(incident ->
-                    Notification.createAll(
-                        incident,
-                        Notification.Status.RESOLVED,
-                        Math.max(second, incident.startSecond()))
-                        .stream())
-                .filter(resolution -> isWebhook(resolution.recipient()))
                 .toList());
   }
 
@@ -167,7 +158,8 @@ final class IncidentCopier {
             .state()
             .rules()
             .streamUnfinishedIncidents(environment)
-            .filter(incident -> incident.recipients().stream().anyMatch(IncidentCopier::isWebhook))
+            .filter(incident -> hasWebhook(incident) || incident.source().group() != null)
+            .sorted(Comparator.comparing(incident -> !hasWebhook(incident)))
             .iterator();
     List<Incident> incidents = new ArrayList<>();
     long byteCount = 0;
@@ -184,7 +176,8 @@ final class IncidentCopier {
     return new byte[0];
   }
 
-  private static boolean isWebhook(Recipient recipient) {
-    return recipient.type() == Recipient.Protocol.WEBHOOK;
+  private static boolean hasWebhook(Incident incident) {
+    return incident.recipients().stream()
+        .anyMatch(recipient -> recipient.type() == Recipient.Protocol.WEBHOOK);
   }
 }

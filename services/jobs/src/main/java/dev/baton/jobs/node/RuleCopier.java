@@ -165,13 +165,13 @@ final class RuleCopier {
     }
     if (hasUnloggedLoss()) {
       long lossTimeMs = requireNonNull(context.settings().lastLogRestart()).timeMs();
-      return IncidentCopier.readResolutions(context.metadata(), lossTimeMs / 1000)
+      return IncidentCopier.readIncidents(context.metadata())
           .thenComposeAsync(
-              resolutions ->
+              incidents ->
                   context.appendRecord(
                       new JobRecord.Loss(
                           lossTimeMs,
-                          context.settings().describesRehearsal() ? List.of() : resolutions),
+                          context.settings().describesRehearsal() ? List.of() : incidents),
                       follower),
               context.loop());
     }

@@ -135,7 +135,7 @@ public sealed interface JobRecord {
    * Declares that this state follows one that a restore discarded at {@code timeMs}. Only the first
    * counts, and only before any rule. Needs version 4.
    */
-  record Loss(long timeMs, List<Notification> resolutions) implements JobRecord {}
+  record Loss(long timeMs, List<Incident> incidents) implements JobRecord {}
 
   /**
    * Declares that the events of {@code key} are refused until it has no deferred range. Needs

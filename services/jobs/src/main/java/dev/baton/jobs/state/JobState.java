@@ -38,7 +38,8 @@ public final class JobState {
   /**
    * An immutable copy of the state. Version 1 has none of the nullable fields.
    *
-   * @param lossTimeMs when the state restarted empty, because no copy of it survived
+   * @param lossTimeMs when the state last continued after lost records, or restarted empty
+   * @param lostGroups the groups that fired then, of the rules that the state does not have yet
    * @param deliverySeconds by environment name, when its backlog of notifications last advanced
    */
   public record Snapshot(
@@ -52,7 +53,8 @@ public final class JobState {
       WriterClocks.@Nullable Snapshot writerClocks,
       @Nullable Long lossTimeMs,
       @Nullable Map<String, Long> deliverySeconds,
-      @Nullable List<DeferredRange.Key> refusedKeys) {
+      @Nullable List<DeferredRange.Key> refusedKeys,
+      @Nullable List<Incident.Source> lostGroups) {
     public static final Snapshot EMPTY =
         new Snapshot(
             Watermark.START,
@@ -65,23 +67,8 @@ public final class JobState {
             null,
             null,
             null,
+            null,
             null);
-
-    /** Returns an empty state, in which earlier rules get a gap. Needs version 4. */
-    public static Snapshot createAfterLoss(long lossTimeMs, List<Notification> outbox) {
-      return new Snapshot(
-          Watermark.START,
-          Map.of(),
-          List.of(),
-          outbox,
-          4,
-          null,
-          null,
-          null,
-          lossTimeMs,
-          null,
-          null);
-    }
   }
 
   private final RuleSet rules;
@@ -143,7 +130,8 @@ public final class JobState {
         version >= 4 ? writerClocks.toSnapshot() : null,
         lossTimeMs,
         version >= 4 ? rules.outbox().collectProgressSeconds() : null,
-        progress.refusedKeys().isEmpty() ? null : List.copyOf(progress.refusedKeys()));
+        progress.refusedKeys().isEmpty() ? null : List.copyOf(progress.refusedKeys()),
+        rules.listLostGroups());
   }
 
   /** Applies the next record, which the log's writer stamped with {@code appendTimeMs}. */
@@ -172,6 +160,16 @@ public final class JobState {
   /** Returns whether the records of version 2 may be logged. */
   public boolean isUpgraded() {
     return version > 1;
+  }
+
+  /**
+   * Declares that the records which followed this state are lost, and that {@code incidents} were
+   * unfinished after them. The result has version 4.
+   */
+  public void recordLoss(long timeMs, List<Incident> incidents) {
+    applyUpgrade(new JobRecord.Upgrade(4));
+    lossTimeMs = timeMs;
+    rules.resolveLostIncidents(incidents, timeMs / 1000, getNowSecond());
   }
 
   /** Returns whether a {@link JobRecord.Loss} would count. */
@@ -366,8 +364,7 @@ public final class JobState {
 
   private void applyLoss(JobRecord.Loss loss) {
     if (acceptsLoss()) {
-      lossTimeMs = loss.timeMs();
-      rules.outbox().addNotifications(loss.resolutions());
+      recordLoss(loss.timeMs(), loss.incidents());
     }
   }
 

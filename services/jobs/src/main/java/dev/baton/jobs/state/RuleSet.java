@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.jobs.rule.CountingOptions;
 import dev.baton.jobs.rule.Measurement;
 import dev.baton.jobs.rule.MeasurementPlan;
+import dev.baton.jobs.rule.Recipient;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleDeletion;
 import dev.baton.jobs.rule.RuleGroup;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of all environments, with their counts, alerts and notifications. Part of the {@link
@@ -60,6 +63,9 @@ public final class RuleSet {
   /** Includes the ID of every environment that has a {@link PendingEdit}. */
   private final Set<Integer> editedIds = new TreeSet<>();
 
+  /** By rule ID; see {@link JobState.Snapshot#lostGroups}. */
+  private final Map<String, List<Incident.Source>> lostGroupsByRuleId = new TreeMap<>();
+
   private final Set<Integer> undrainedIds = new TreeSet<>();
   private final IntConsumer onRulesChanged;
   private long version;
@@ -84,6 +90,9 @@ public final class RuleSet {
           .restoreSnapshot(environment, snapshot.horizon().timeMs() / 1000);
     }
     environments.keySet().forEach(this::updatePlan);
+    if (snapshot.lostGroups() != null) {
+      snapshot.lostGroups().forEach(this::addLostGroup);
+    }
   }
 
   /** Returns a live view, which any thread may read, of the plans by environment ID. */
@@ -289,14 +298,56 @@ public final class RuleSet {
     }
   }
 
-  /** Gives a gap to those rules of {@code group} that were saved before the state was lost. */
+  /**
+   * Sends webhooks the resolutions of those {@code incidents} that began after this state. One
+   * whose condition still holds begins again, with another ID, so that hides none.
+   */
+  void resolveLostIncidents(List<Incident> incidents, long lossSecond, long nowSecond) {
+    List<Incident> lost =
+        incidents.stream()
+            .filter(incident ->
+                findRule(incident.source()).filter(rule -> rule.hasEvaluated(incident)).isEmpty())
+            .toList();
+    for (Incident incident : lost) {
+      Optional<RuleState> rule = findRule(incident.source());
+      if (rule.isPresent()) {
+        index.updateRule(rule.get(), nowSecond, state -> state.skipPast(incident));
+      } else if (incident.source().group() != null) {
+        addLostGroup(incident.source());
+      }
+      outbox.addNotifications(
+          Notification.createAll(
+                  incident,
+                  Notification.Status.RESOLVED,
+                  Math.max(lossSecond, incident.startSecond()))
+              .stream()
+              .filter(resolution -> resolution.recipient().type() == Recipient.Protocol.WEBHOOK)
+              .toList());
+    }
+  }
+
+  /** Returns null for none. */
+  @Nullable List<Incident.Source> listLostGroups() {
+    return lostGroupsByRuleId.isEmpty()
+        ? null
+        : lostGroupsByRuleId.values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Gives a gap to those rules of {@code group} whose counts start, but were saved before the loss.
+   */
   void recordLostState(RuleGroup group, long lossTimeMs, long nowSecond) {
     EnvironmentState environment = requireNonNull(environments.get(group.environmentId()));
     for (Rule saved : group.rules()) {
       RuleState rule = environment.findRule(saved.id());
-      if (rule != null && rule.gapSecond() == null && rule.rule().revision() <= lossTimeMs) {
+      if (rule == null || rule.isActive()) {
+        continue;
+      }
+      if (rule.gapSecond() == null && rule.rule().revision() <= lossTimeMs) {
         index.updateRule(rule, nowSecond, _ -> rule.recordGap(lossTimeMs / 1000));
       }
+      Optional.ofNullable(lostGroupsByRuleId.remove(saved.id()))
+          .ifPresent(sources -> sources.forEach(rule::addKnownGroup));
     }
   }
 
@@ -377,6 +428,10 @@ public final class RuleSet {
         environmentsByName.remove(environment.name(), environment);
       }
     }
+  }
+
+  private void addLostGroup(Incident.Source source) {
+    lostGroupsByRuleId.computeIfAbsent(source.ruleId(), _ -> new ArrayList<>()).add(source);
   }
 
   private void updateRules(

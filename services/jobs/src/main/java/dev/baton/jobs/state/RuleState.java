@@ -187,6 +187,36 @@ final class RuleState {
         .findFirst();
   }
 
+  /** Returns whether this state includes the start of {@code incident}. */
+  boolean hasEvaluated(Incident incident) {
+    return !alerts.isEmpty() && getEvaluatedSecond() >= incident.startSecond();
+  }
+
+  /**
+   * Continues after the start of {@code incident}, up to which a lost state has evaluated.
+   * Repeating that would fire an ID whose resolution is sent.
+   */
+  void skipPast(Incident incident) {
+    for (AlertState alert : alerts) {
+      Incident earlier = alert.incidentsByGroupKey().get(incident.source().getGroupKey());
+      if (earlier != null && earlier.source().alertIndex() == incident.source().alertIndex()) {
+        alert.resolveIncident(incident.source().getGroupKey(), incident.startSecond());
+      }
+      alert.advanceTo(incident.startSecond());
+    }
+    addKnownGroup(incident.source());
+  }
+
+  /** Makes the group of {@code source} fire again if it stays silent. */
+  void addKnownGroup(Incident.Source source) {
+    Incident.Group group = source.group();
+    if (group != null
+        && group.breakdowns().equals(measurement.breakdowns())
+        && alerts.getFirst().policy().needsKnownKeys(measurement)) {
+      alerts.getFirst().addKnownKeys(List.of(group.key()));
+    }
+  }
+
   synchronized void addSubtotal(long second, Subtotal subtotal, int stateVersion, long nowSecond) {
     eventCount += subtotal.eventCount();
     long minEndSecond = nowSecond;

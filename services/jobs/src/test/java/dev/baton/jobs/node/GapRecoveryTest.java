@@ -1,6 +1,8 @@
 package dev.baton.jobs.node;
 
 import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
+import static dev.baton.jobs.state.Notification.Status.FIRING;
+import static dev.baton.jobs.state.Notification.Status.RESOLVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.jobs.rule.TriggerSpec;
@@ -172,6 +174,46 @@ class GapRecoveryTest {
 
     assertThat(cluster.listNotifications("firing")).hasSize(2);
     assertIncomplete();
+  }
+
+  @Test
+  void olderStateReportsAGapInLaterRulesAndResolvesLaterAlerts() {
+    String trigger = TestRules.formatCountTrigger(">", 0, 60);
+    cluster.putRule("earlier", TriggerSpec.class, trigger);
+    simulation.advanceTime(10_000);
+    cluster.assignPartition(0, "job-3");
+    cluster.nodesWithoutLog.add("job-1");
+    simulation.advanceTime(5_000);
+    cluster.putRule("later", TriggerSpec.class, trigger);
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(0, 1, 200);
+    simulation.advanceTime(10_000);
+    cluster.abandonPartition(SimulatedJobCluster.SYSTEM_PARTITION);
+    cluster.restartNode("job-2");
+    cluster.restartNode("job-3");
+    cluster.nodesWithoutLog.clear();
+    simulation.advanceTime(200_000);
+
+    assertThat(cluster.readStatus("job-1", "later").orElseThrow().detail().gapSecond()).isNotNull();
+    for (String id : List.of("earlier", "later")) {
+      assertThat(cluster.listNotifications(id)).as(id).containsExactly(FIRING, RESOLVED);
+    }
+  }
+
+  @Test
+  void silentGroupFiresAnewAfterEveryStateIsLost() {
+    cluster.putRule(
+        "silence",
+        TriggerSpec.class,
+        TestRules.formatTrigger("\"breakdowns\": [\"status\"], \"time_range\": 4", "<", 1));
+    cluster.waitUntilActive("silence");
+    cluster.sendEvents(0, 1, 200);
+    simulation.advanceTime(15_000);
+    cluster.abandonLog();
+    NODE_NAMES.forEach(cluster::restartNode);
+    simulation.advanceTime(60_000);
+
+    assertThat(cluster.listNotifications("silence")).containsExactly(FIRING, RESOLVED, FIRING);
   }
 
   @Test

@@ -66,6 +66,7 @@ class LargeRecordTest {
             null,
             null,
             null,
+            null,
             null);
     JobRecord record = new JobRecord.Snapshot(1, JobCodec.encodeSnapshot(snapshot));
     nextSequence = 1;

@@ -10,6 +10,7 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
 import dev.baton.jobs.state.Notification;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,22 @@ class RecipientOutageTest extends SingleRuleFixture {
     simulation.advanceTime(200_000);
 
     assertThat(applied).startsWith(FIRING).endsWith(RESOLVED).isSorted();
+  }
+
+  @Test
+  void nextAlertWaitsForAResolutionThatTimedOut() {
+    List<Notification.Status> applied = new ArrayList<>();
+    cluster.recipientReply =
+        sent ->
+            CompletableFuture.runAsync(
+                () -> applied.add(sent.status()),
+                task -> simulation.schedule(cluster.received.size() == 2 ? 30_000 : 0, task));
+    putTrigger(formatCountTrigger(">", 0, 5).replace("webhook", "alertmanager"));
+    sendTraffic(10);
+    simulation.advanceTime(15_000);
+    sendTraffic(70);
+
+    assertThat(applied.subList(0, 4)).containsExactly(FIRING, RESOLVED, RESOLVED, FIRING);
   }
 
   @Test

@@ -474,6 +474,19 @@ class CustomerConsoleIT {
   }
 
   @Test
+  void drawsTheSumOfAMetricInWholeMinutes() {
+    sendEvents("api", List.of(Map.of("meta.signal_type", "metric", "memory", 500)));
+    Conditions.waitUntil(
+        "the point is queryable",
+        TIMEOUT,
+        () -> !connectQuery().post("/1/search/api", Map.of()).path("events").isEmpty());
+    browser.executeScript(
+        "location.hash = 'query=' + JSON.stringify({op: 'SUM', column: 'memory'})");
+
+    browser.waitForText("body", "Buckets of 60 s");
+  }
+
+  @Test
   void doubleClickRemovesOnePanel() {
     browser.executeScript(
         "location.hash = 'dashboard=' + JSON.stringify({name: 'three', queries: [{}, {}, {}]})");
