@@ -73,6 +73,10 @@ ID. Tests: `FullLinkTest.smallEnvironmentsKeepTheBound*`, `CopyLagLimiterTest`.
 
 ## Open
 
-- K52: with two undersized log clusters the pings are prompt, so nothing here applies.
+- K52: with two undersized log clusters the pings are prompt, so nothing here applies. The queue
+  grows until probes and appends time out, and the other cluster is then empty and fast. Six seeds had
+  377 to 768 evacuations, where 48 would do. Two attempts limited the window whenever acks took 0.7 s,
+  and forbade a return to a cluster that had carried no more. They left 360 to 667, and 114 to 251.
+  Neither was kept: such a limit would also throttle a cluster that is distant but carries the load.
 - A link that drops or schedules packets without delaying pings is not recognized. Only `tbf` and
   BookKeeper were run.
