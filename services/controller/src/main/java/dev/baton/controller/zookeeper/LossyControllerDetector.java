@@ -2,6 +2,7 @@ package dev.baton.controller.zookeeper;
 
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
 import dev.baton.common.PeriodicTask;
 import dev.baton.common.Service;
 import dev.baton.metadata.registry.Tables;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +24,15 @@ import org.slf4j.LoggerFactory;
  * cross the failing ones. One thread calls {@link #checkPeers}.
  */
 public final class LossyControllerDetector {
-  /** The reply names the controller that the called one would avoid, or is {@link #NONE}. */
-  private static final RpcMethod<String, String> PING =
-      RpcMethod.ofJson("controller.lossy-peer", String.class, String.class);
+  /**
+   * The reply names the controller that the called one would avoid, or is {@link #NONE}. A ping
+   * uses all methods, and so three connections: one alone can be lucky for seconds.
+   */
+  private static final List<RpcMethod<String, String>> PINGS =
+      IntStream.range(0, 3)
+          .mapToObj(index ->
+              RpcMethod.ofJson("controller.lossy-peer-" + index, String.class, String.class))
+          .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(LossyControllerDetector.class);
   private static final String NONE = "";
@@ -72,19 +80,29 @@ public final class LossyControllerDetector {
     LossyControllerDetector detector =
         new LossyControllerDetector(
             controllers.stream().filter(name -> !name.equals(self)).toList(),
-            name -> calls.callNode(name, PING, self, WINDOW_PING_COUNT * INTERVAL_MS),
+            name ->
+                sendPing(
+                    method -> calls.callNode(name, method, self, WINDOW_PING_COUNT * INTERVAL_MS)),
             name -> server.avoidLeader(controllers.indexOf(name)));
-    node.rpc()
-        .addMethod(
-            PING,
-            _ ->
-                CompletableFuture.completedFuture(
-                    server.findVotingRefusal().isEmpty() ? detector.getLossyPeer() : NONE));
+    for (RpcMethod<String, String> method : PINGS) {
+      node.rpc()
+          .addMethod(
+              method,
+              _ ->
+                  CompletableFuture.completedFuture(
+                      server.findVotingRefusal().isEmpty() ? detector.getLossyPeer() : NONE));
+    }
     return new PeriodicTask(
         "lossy-controller",
         INTERVAL_MS,
         () -> controllers.size() == 3 && features.isEnabled(Feature.CONTROLLER_PINGS),
         detector::checkPeers);
+  }
+
+  /** Completes once the calls of all methods have. */
+  static CompletableFuture<String> sendPing(
+      Function<RpcMethod<String, String>, CompletableFuture<String>> caller) {
+    return Futures.collectAll(PINGS.stream().map(caller).toList()).thenApply(List::getFirst);
   }
 
   String getLossyPeer() {

@@ -2,6 +2,7 @@ package dev.baton.controller.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LossyControllerDetectorTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
@@ -43,6 +45,22 @@ class LossyControllerDetectorTest {
     assertThat(runChecks(links, pattern)).isEqualTo(expected);
     runChecks(links, "0");
     assertThat(runChecks(links, "0")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void pingIsLateIfAnyOfThreeConnectionsIs(int lateIndex) {
+    Map<String, CompletableFuture<String>> replies = new TreeMap<>();
+    CompletableFuture<String> ping =
+        LossyControllerDetector.sendPing(
+            method -> replies.computeIfAbsent(method.name(), _ -> new CompletableFuture<>()));
+    List<CompletableFuture<String>> promptReplies = new ArrayList<>(replies.values());
+    CompletableFuture<String> lateReply = promptReplies.remove(lateIndex);
+
+    promptReplies.forEach(reply -> reply.complete("a"));
+    assertThat(ping).isNotDone();
+    lateReply.complete("a");
+    assertThat(ping).isCompletedWithValue("a");
   }
 
   private String runChecks(String links, String pattern) {
