@@ -55,11 +55,19 @@ which waited 2 s for a follower. In a run of six rounds, four elections took ove
 
 **Fix.** `ExcludingElection` drops those votes before ZooKeeper sees them, and only one member is excluded at a time. It replaces a private queue by reflection; `ExcludingElectionTest` fails if an upgrade of ZooKeeper changes that.
 
+## The sixth cause: slow detection
+
+With fast elections, one round still took 5.2 s: the followers agreed to avoid their leader only after 4 s, where 1.3 to 2.2 s was usual. We infer a lucky connection, since the threshold of 5 late pings in 12 is
+close to what 30% loss causes on average. A ping now uses three connections, and is late if any is. That costs 40 calls a second from each controller, and a leader is also left at a lower rate of loss.
+
 ## Seeds and leads
 
 A sweep of `PacketLossTest` over 1,000 seeds broke the bound with 364, 437 and 758. One of the lossy node's links delivered no reply for seconds, which looks like a cut, so only one zone reported the loss, and
 the standby in that zone was not the first. The lossy node itself had found both links early. `PeerLoss` now accepts its report if the link between the other two zones is intact. The 1,000 seeds then passed. Any change of the simulation
 redraws such seeds, so `PacketLossTest.writerIsReplacedOnItsOwnReportOfLossToTwoZones` scripts the report.
+
+That was not enough: after another change, 3 of 1,500 seeds failed, in which the silent link looked like a cut from both ends. Probe replies now also list the peers that have been silent for 0.8 s, and heavy loss on one
+link plus silence on the other confirms the fault (`PacketLossTest.writerIsReplacedIfOneLinkIsLossyAndTheOtherSilent`).
 
 A model that read the earlier fixes left five leads.
 

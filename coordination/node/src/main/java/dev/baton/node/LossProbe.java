@@ -33,26 +33,35 @@ public final class LossProbe {
   private static final long REPORT_VALIDITY_MS = 1_000;
   private static final long LOSSY_REPORT_VALIDITY_MS = 2_500;
 
-  record Reply(List<String> lossyPeers) {}
+  private static final long SILENCE_MS = 800;
 
-  private record Report(List<String> lossyPeers, long sentMs) {}
+  record Reply(List<String> lossyPeers, List<String> silentPeers) {}
+
+  private record Report(List<String> lossyPeers, List<String> silentPeers, long sentMs) {}
 
   private static final class Peer {
     final Set<Integer> unansweredMethods = ConcurrentHashMap.newKeySet();
-    volatile Report report = new Report(List.of(), Long.MIN_VALUE / 2);
+    volatile Report report = new Report(List.of(), List.of(), Long.MIN_VALUE / 2);
+    volatile long lastReplyMs;
+
+    Peer(long firstPingMs) {
+      lastReplyMs = firstPingMs;
+    }
   }
 
   private final NodeCalls calls;
   private final LongSupplier monotonicMs;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile List<String> lossyPeers = List.of();
+  private volatile List<String> silentPeers = List.of();
   private int nextMethodIndex;
 
   public LossProbe(NodeCalls calls, RpcRouter router, LongSupplier monotonicMs) {
     this.calls = calls;
     this.monotonicMs = monotonicMs;
     METHODS.forEach(method ->
-        router.addMethod(method, _ -> CompletableFuture.completedFuture(new Reply(lossyPeers))));
+        router.addMethod(
+            method, _ -> CompletableFuture.completedFuture(new Reply(lossyPeers, silentPeers))));
   }
 
   /** To be called five to ten times a second. Forgets the nodes that are not in {@code names}. */
@@ -67,6 +76,12 @@ public final class LossProbe {
             IntStream.range(0, METHODS.size()).forEach(index -> pingPeer(name, index));
       }
     }
+    long nowMs = monotonicMs.getAsLong();
+    silentPeers =
+        peers.entrySet().stream()
+            .filter(entry -> entry.getValue().lastReplyMs <= nowMs - SILENCE_MS)
+            .map(Map.Entry::getKey)
+            .toList();
     List<String> current =
         names.stream()
             .filter(name -> calls.getPacketLoss(name) == PacketLoss.HEAVY)
@@ -83,13 +98,16 @@ public final class LossProbe {
     return lossyPeers;
   }
 
-  /** Returns the same list of the peer {@code name}, if it answers over an intact link. */
+  /** Returns whether {@code name} has stopped answering, which heavy loss can also cause. */
+  public boolean isSilent(String name) {
+    return silentPeers.contains(name);
+  }
+
+  /**
+   * Returns {@link #listLossyPeers} of the peer {@code name}, if it answers over an intact link.
+   */
   public Optional<List<String>> findReport(String name) {
-    return Optional.ofNullable(peers.get(name))
-        .filter(_ -> !lossyPeers.contains(name))
-        .map(peer -> peer.report)
-        .filter(report -> monotonicMs.getAsLong() - report.sentMs() < REPORT_VALIDITY_MS)
-        .map(Report::lossyPeers);
+    return findCurrentReport(name).map(Report::lossyPeers);
   }
 
   /** Like {@link #findReport}, but returns the latest report whatever its age and its link. */
@@ -113,6 +131,16 @@ public final class LossProbe {
         .toList();
   }
 
+  /** Returns the peers that answer over an intact link, and find {@code name} silent. */
+  public List<String> listSilenceReporters(String name) {
+    return peers.keySet().stream()
+        .filter(peer ->
+            findCurrentReport(peer)
+                .filter(report -> report.silentPeers().contains(name))
+                .isPresent())
+        .toList();
+  }
+
   public List<NodeCondition> listConditions() {
     List<String> names = lossyPeers;
     return names.isEmpty()
@@ -122,13 +150,23 @@ public final class LossProbe {
                 NodeCondition.Kind.DEGRADED, "heavy packet loss to " + String.join(", ", names)));
   }
 
+  private Optional<Report> findCurrentReport(String name) {
+    return Optional.ofNullable(peers.get(name))
+        .filter(_ -> !lossyPeers.contains(name))
+        .map(peer -> peer.report)
+        .filter(report -> monotonicMs.getAsLong() - report.sentMs() < REPORT_VALIDITY_MS);
+  }
+
   private void pingPeer(String name, int methodIndex) {
-    Peer peer = peers.computeIfAbsent(name, _ -> new Peer());
+    Peer peer = peers.computeIfAbsent(name, _ -> new Peer(monotonicMs.getAsLong()));
     if (peer.unansweredMethods.add(methodIndex)) {
       long sentMs = monotonicMs.getAsLong();
       calls
           .callNode(name, METHODS.get(methodIndex), "", TIMEOUT_MS)
-          .thenAccept(reply -> peer.report = new Report(reply.lossyPeers(), sentMs))
+          .thenAccept(reply -> {
+            peer.report = new Report(reply.lossyPeers(), reply.silentPeers(), sentMs);
+            peer.lastReplyMs = monotonicMs.getAsLong();
+          })
           .whenComplete((_, _) -> peer.unansweredMethods.remove(methodIndex));
     }
   }

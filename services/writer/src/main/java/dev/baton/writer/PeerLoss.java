@@ -40,9 +40,7 @@ final class PeerLoss {
     List<String> lossyPeers = probe.listLossyPeers();
     lossyNodes =
         nodeNames.stream()
-            .filter(name ->
-                (lossyPeers.contains(name) && isReportedFromAnotherZone(name))
-                    || reportsBothOtherZones(name, nodeNames))
+            .filter(name -> isConfirmedByThirdZone(name) || reportsBothOtherZones(name, nodeNames))
             .toList();
     isThisNodeLossy = lossyPeers.stream().map(host::getZone).distinct().count() > 1;
     readinessProblems =
@@ -84,10 +82,7 @@ final class PeerLoss {
         .equals(List.of(host.getZone(host.nodeName())));
   }
 
-  /**
-   * A link on which no reply arrives for seconds looks like a cut from this end, so the peer's own
-   * finding counts too.
-   */
+  /** The peer often finds both of its links before the nodes at their other ends do. */
   private boolean reportsBothOtherZones(String peer, Set<String> nodeNames) {
     String ownZone = host.getZone(host.nodeName());
     List<String> zones =
@@ -104,9 +99,17 @@ final class PeerLoss {
             .anyMatch(report -> report.stream().map(host::getZone).noneMatch(ownZone::equals));
   }
 
-  private boolean isReportedFromAnotherZone(String nodeName) {
+  /** Loss can stop all replies on a link for seconds, so one of the two links may be silent. */
+  private boolean isConfirmedByThirdZone(String peer) {
+    if (probe.listLossyPeers().contains(peer)) {
+      return includesAnotherZone(probe.listReporters(peer))
+          || includesAnotherZone(probe.listSilenceReporters(peer));
+    }
+    return probe.isSilent(peer) && includesAnotherZone(probe.listReporters(peer));
+  }
+
+  private boolean includesAnotherZone(List<String> nodeNames) {
     String ownZone = host.getZone(host.nodeName());
-    return probe.listReporters(nodeName).stream()
-        .anyMatch(reporter -> !host.getZone(reporter).equals(ownZone));
+    return nodeNames.stream().anyMatch(name -> !host.getZone(name).equals(ownZone));
   }
 }

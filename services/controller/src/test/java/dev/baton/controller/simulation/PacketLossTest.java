@@ -26,14 +26,13 @@ class PacketLossTest {
   private static final long PACKET_INTERVAL_MS = 5;
   private static final int PROBE_METHOD_COUNT = 6;
 
-  record ProbeReply(List<String> lossyPeers) {}
+  record ProbeReply(List<String> lossyPeers, List<String> silentPeers) {}
 
   @Test
   void busyZonesKeepTheBoundsWhileTheThirdLosesPackets() {
     LongStream.range(0, 100).mapToObj(Simulation::new).forEach(PacketLossTest::runLossyZone);
   }
 
-  /** A link that delivers no reply for seconds looks like a cut from the standby's end. */
   @Test
   void writerIsReplacedOnItsOwnReportOfLossToTwoZones() {
     SimulatedCluster cluster = createCluster(new Simulation(0));
@@ -44,6 +43,25 @@ class PacketLossTest {
     reportLoss(cluster, List.of("ingest-1"));
     assertThat(cluster.countAcquisitions("take_over")).as("after loss to one zone").isZero();
     reportLoss(cluster, List.of("ingest-1", "ingest-2"));
+    assertThat(IntStream.range(0, cluster.partitionCount()))
+        .noneMatch(partition -> isLossy(cluster.getCurrentSegment(partition).writer()));
+    workload.finishAndCheck();
+  }
+
+  /** A link that delivers no reply for seconds looks like a cut. */
+  @Test
+  void writerIsReplacedIfOneLinkIsLossyAndTheOtherSilent() {
+    Simulation simulation = new Simulation(0);
+    SimulatedCluster cluster = createCluster(simulation);
+    SaturationSimulationTest.reportSaturation(cluster);
+    Workload workload = startWorkload(cluster);
+    stallRepeatedly(cluster, "ingest-0", "ingest-1", 8_000);
+    simulation.advanceTime(4_000);
+    assertThat(cluster.countAcquisitions("take_over")).as("after loss on one link").isZero();
+
+    cluster.network().stallLink("ingest-0", "ingest-2", 4_000);
+    simulation.advanceTime(1_800);
+
     assertThat(IntStream.range(0, cluster.partitionCount()))
         .noneMatch(partition -> isLossy(cluster.getCurrentSegment(partition).writer()));
     workload.finishAndCheck();
@@ -72,7 +90,7 @@ class PacketLossTest {
           .getRouter("ingest-0")
           .addMethod(
               RpcMethod.ofJson("node.loss-" + index, String.class, ProbeReply.class),
-              _ -> CompletableFuture.completedFuture(new ProbeReply(lossyPeers)));
+              _ -> CompletableFuture.completedFuture(new ProbeReply(lossyPeers, List.of())));
     }
     cluster.simulation().advanceTime(1_500);
   }
@@ -104,16 +122,22 @@ class PacketLossTest {
       Workload workload = startWorkload(cluster);
       TimeBoundChecker bounds =
           new TimeBoundChecker(cluster, workload, "ingest-1"::equals, () -> "loss on one link");
-      // Each stall is one retransmission, so the link by itself keeps the bounds.
-      for (long delayMs = 0; delayMs < 4_000 + SECOND_FAULT_MS; delayMs += 260) {
-        simulation.schedule(
-            delayMs, () -> cluster.network().stallLink("ingest-0", "ingest-1", 250));
-      }
+      stallRepeatedly(cluster, "ingest-0", "ingest-1", 4_000 + SECOND_FAULT_MS);
       simulation.advanceTime(4_000);
       secondFault.accept(cluster);
       simulation.advanceTime(SECOND_FAULT_MS);
       bounds.finishProbes();
       workload.finishAndCheck();
+    }
+  }
+
+  /** Each stall is one retransmission, so the link by itself keeps the bounds. */
+  private static void stallRepeatedly(
+      SimulatedCluster cluster, String sender, String receiver, long durationMs) {
+    for (long delayMs = 0; delayMs < durationMs; delayMs += 260) {
+      cluster
+          .simulation()
+          .schedule(delayMs, () -> cluster.network().stallLink(sender, receiver, 250));
     }
   }
 
