@@ -19,6 +19,8 @@ Two other designs were rejected:
 - The surviving node records the deletion again. That erases the backup's events although the operator gave up that node's changes, perhaps to undo this very deletion.
 - The surviving replica copies its files from its peer again. The peer has its newest events from the survivor, so each deletion would need ranges, and files would have to be split at them.
 
-The cost is about 70 bytes in the manifest for each deletion, and those refusals.
+The first version stored the datasets' names, which `ReplicaHistoryIT` found on disk after their erasure. It now stores hashes.
+
+The cost is about 130 bytes in the manifest for each deletion, and those refusals.
 
 Tests: `RepairLimitsTest.replicasAgreeAfterARestoreOfMetadataThatLacksADeletion` and `copyOfAReplicaWithAnUnrecordedDeletionRefusesOnlyThatEnvironment`.

@@ -3,6 +3,7 @@ package dev.baton.replica.file;
 import dev.baton.block.Column;
 import dev.baton.block.StringDictionary;
 import dev.baton.common.CorruptDataException;
+import dev.baton.common.Secrets;
 import dev.baton.common.UnsupportedVersionException;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.RowAddresses;
@@ -30,6 +31,13 @@ public record EventFilter(long firstSequence, long endSequence, Map<String, Long
   public EventFilter deleteDataset(String dataset, long datasetEnd) {
     Map<String, Long> ends = new TreeMap<>(datasetEnds);
     ends.merge(dataset, datasetEnd, Math::max);
+    return new EventFilter(firstSequence, endSequence, ends);
+  }
+
+  /** Returns a filter that can be stored after the erasure, which includes the datasets' names. */
+  EventFilter hashDatasetNames() {
+    Map<String, Long> ends = new TreeMap<>();
+    datasetEnds.forEach((dataset, end) -> ends.put(Secrets.hashSecret(dataset), end));
     return new EventFilter(firstSequence, endSequence, ends);
   }
 

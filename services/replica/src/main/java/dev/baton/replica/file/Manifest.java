@@ -23,8 +23,8 @@ import java.util.TreeMap;
  * @param files in sequence order
  * @param firstSequence with {@code environmentStarts}, a copy of the {@link HistoryStarts}
  * @param missing ranges that await a repair; a manifest that has any is never stored
- * @param erasures by environment ID: the deletions whose events the files may lack, from feature
- *     level 4
+ * @param erasures by environment ID: the deletions whose events the files may lack, with hashed
+ *     names, from feature level 4
  */
 public record Manifest(
     String clusterId,

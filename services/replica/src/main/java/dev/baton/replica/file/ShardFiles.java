@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -126,8 +127,9 @@ public final class ShardFiles {
     return findManifest()
         .map(manifest -> manifest.erasures().get(environmentId))
         .flatMap(erased -> {
-          EventFilter kept = storage.decisions().getFilter(partition, environmentId);
-          List<String> datasets =
+          EventFilter kept =
+              storage.decisions().getFilter(partition, environmentId).hashDatasetNames();
+          List<String> hashes =
               erased.datasetEnds().entrySet().stream()
                   .filter(end ->
                       !kept.implies(EventFilter.ALL.deleteDataset(end.getKey(), end.getValue())))
@@ -141,7 +143,7 @@ public final class ShardFiles {
                       .formatted(
                           kept.firstSequence() < erased.firstSequence()
                               ? "the environment"
-                              : "the datasets " + datasets));
+                              : "the datasets whose lower-case names have the SHA-256 " + hashes));
         });
   }
 
@@ -349,7 +351,7 @@ public final class ShardFiles {
   private void commitManifest(Manifest changed) throws IOException {
     Manifest manifest =
         storage.features().isEnabled(Feature.RECORDED_ERASURES)
-            ? changed.mergeErasures(storage.decisions().collectDeletions(partition))
+            ? changed.mergeErasures(collectErasures())
             : changed;
     ShardDirectory directory = openDirectory();
     if (!manifest.isComplete()) {
@@ -376,6 +378,15 @@ public final class ShardFiles {
       // The commit has taken effect; the next one retries the deletion.
       LOG.warn("Cannot delete an obsolete file in {}: {}", directory, e.toString());
     }
+  }
+
+  private Map<Integer, EventFilter> collectErasures() {
+    Map<Integer, EventFilter> erasures = new TreeMap<>();
+    storage
+        .decisions()
+        .collectDeletions(partition)
+        .forEach((id, filter) -> erasures.put(id, filter.hashDatasetNames()));
+    return erasures;
   }
 
   private void deleteObsoleteFiles(ShardDirectory directory, List<FileInfo> listedFiles)

@@ -1,9 +1,11 @@
 package dev.baton.replica.lifecycle;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.common.ExpectedFailure;
+import dev.baton.common.Secrets;
 import dev.baton.common.UnavailableException;
 import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.replica.History;
@@ -109,7 +111,9 @@ class RepairLimitsTest extends ReplicaScenario {
 
     assertThatThrownBy(() -> readEvents(nodes.getFirst()), "the events of the surviving replica")
         .isInstanceOf(UnavailableException.class)
-        .hasMessageContaining("[even]");
+        .hasMessageContaining(Secrets.hashSecret("even"));
+    assertThat(new String(nodes.getFirst().disk.readFile(0, "manifest"), UTF_8))
+        .doesNotContain("even");
     assertThat(readEvents(nodes.getLast())).isEqualTo(listLoggedEvents());
 
     cluster.deleteEvents(ENVIRONMENT, TestEvents.getDataset(0), 5);
