@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.baton.cli.config.ConfigurationFiles;
 import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.RemovedNodes;
 import dev.baton.cli.config.Topology;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.DurableFiles;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cluster.json, ca.pem        what clients and operators need
  * secrets.yaml, ca-key.pem    what only the next generation needs
+ * removed-nodes.yaml          the nodes that were deleted from the topology
  * nodes/NAME/                 what one node needs
  * </pre>
  */
@@ -154,12 +156,19 @@ public record ClusterDirectory(Path path) {
 
   /**
    * Deletes the generated files of the nodes that {@code topology} lacks, and returns their names.
+   * The query nodes' directories get the list of all removals.
    */
   public List<String> deleteRemovedNodes(Topology topology) throws IOException {
     List<String> removed = new ArrayList<>(listNodeNames());
     topology.nodes().forEach(node -> removed.remove(node.name()));
+    RemovedNodes removals = RemovedNodes.readFrom(path).withRemovals(removed);
+    removals.writeTo(path);
+    for (NodeSpecification node : topology.listNodes(Role.QUERY)) {
+      removals.writeTo(path.resolve("nodes", node.name()));
+    }
     for (String name : removed) {
       Path configurationFile = getConfigurationFile(name);
+      Files.deleteIfExists(configurationFile.resolveSibling(RemovedNodes.FILE_NAME));
       Files.deleteIfExists(configurationFile.resolveSibling(NodeConfiguration.NODE_IDENTITY_FILE));
       Files.deleteIfExists(configurationFile.resolveSibling(NodeConfiguration.CA_FILE));
       Files.deleteIfExists(getUnitFile(name));

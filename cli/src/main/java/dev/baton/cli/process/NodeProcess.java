@@ -9,6 +9,7 @@ import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeFiles;
 import dev.baton.cli.config.NodeSpecification;
 import dev.baton.cli.config.NodeThreads;
+import dev.baton.cli.config.RemovedNodes;
 import dev.baton.common.BatonException;
 import dev.baton.common.Endpoint;
 import dev.baton.common.ErrorCode;
@@ -112,7 +113,13 @@ public final class NodeProcess {
     watchHeadroom(connection);
     watchCredentials(node, http, clientTls);
 
-    Roles roles = new Roles(configuration, node, connection, shutdownOrder::push);
+    Roles roles =
+        new Roles(
+            configuration,
+            RemovedNodes.readFrom(files.directory()),
+            node,
+            connection,
+            shutdownOrder::push);
     roles.startRole(() -> registerNode(node));
     if (health.getStatus().load() != null) {
       shutdownOrder.push(DemotionWatch.start(node, http));

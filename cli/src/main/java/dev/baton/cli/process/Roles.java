@@ -6,6 +6,7 @@ import dev.baton.cli.backup.BatchIdFiles;
 import dev.baton.cli.backup.FlushedBatchIds;
 import dev.baton.cli.config.NodeConfiguration;
 import dev.baton.cli.config.NodeSpecification;
+import dev.baton.cli.config.RemovedNodes;
 import dev.baton.cli.config.Topology;
 import dev.baton.cli.console.WebConsole;
 import dev.baton.common.Endpoint;
@@ -46,6 +47,7 @@ import dev.baton.node.NodeCondition;
 import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionMaps;
 import dev.baton.query.QueryService;
+import dev.baton.replica.CountedNodes;
 import dev.baton.replica.ReplicaHost;
 import dev.baton.replica.ReplicaSettings;
 import dev.baton.replica.RestoredPartitions;
@@ -63,6 +65,7 @@ import java.util.stream.Collectors;
 /** Wires the modules that make up each role. */
 final class Roles {
   private final NodeConfiguration configuration;
+  private final RemovedNodes removedNodes;
   private final Topology topology;
   private final NodeContext node;
   private final ClusterConnection connection;
@@ -70,6 +73,7 @@ final class Roles {
 
   Roles(
       NodeConfiguration configuration,
+      RemovedNodes removedNodes,
       NodeContext node,
       ClusterConnection connection,
       Consumer<Service> onServiceStart) {
@@ -77,6 +81,7 @@ final class Roles {
     this.configuration = configuration;
     this.topology = configuration.topology();
     this.node = node;
+    this.removedNodes = removedNodes;
     this.onServiceStart = onServiceStart;
   }
 
@@ -262,9 +267,8 @@ final class Roles {
     log.serveBatchIds(node.rpc(), new FlushedBatchIds(node.dataDirectory()));
     // Services stop in reverse order, so this follows the replicas' last flush.
     trackService(() -> BatchIdFiles.saveOwnIds(node, node.cluster().awaitSettings()));
-    Map<String, String> zones =
-        topology.listNodes(Role.QUERY).stream()
-            .collect(Collectors.toMap(NodeSpecification::name, NodeSpecification::zone));
+    Map<String, String> zones = CountedNodes.collectZones(node, removedNodes.removalCounts());
+    topology.listNodes(Role.QUERY).forEach(member -> zones.put(member.name(), member.zone()));
     ReplicaHost replicas =
         trackService(ReplicaHost.start(node, log.createReplicaView(), settings, zones));
     MapLease lease =

@@ -3,9 +3,11 @@ package dev.baton.cli.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.cli.config.RemovedNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,16 @@ class DeployCommandTest {
     runDeploy();
     assertThat(getNodeFile("job-2")).doesNotExist();
     assertThat(getNodeFile("ingest-3").toFile().list()).containsExactly("notes.txt");
+  }
+
+  @Test
+  void queryNodesLearnOfEachRemovalOnce() throws IOException {
+    runDeploy();
+    topology = topology.replaceAll(".*query-3.*\n", "");
+    runDeploy();
+    runDeploy();
+    assertThat(RemovedNodes.readFrom(getNodeFile("query-1")).removalCounts())
+        .isEqualTo(Map.of("query-3", 1));
   }
 
   @Test

@@ -84,7 +84,7 @@ public final class ReplicaHost implements Shards, Service {
   /**
    * Returns once the metadata has loaded; the node becomes ready when its replicas have caught up.
    *
-   * @param configuredZones the zones of the topology's query nodes, by name
+   * @param configuredZones the zones of the query nodes whose space counts, by name
    */
   public static ReplicaHost start(
       NodeContext node,

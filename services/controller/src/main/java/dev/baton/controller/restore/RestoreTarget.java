@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
+import dev.baton.metadata.registry.CountedNode;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +28,7 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
    */
   RestoreTarget withAddedNodes(MetadataImage image, List<String> lostNodes) {
     Map<String, NodeInfo> added = image.readTable(Tables.NODES);
-    boolean hasSameController =
-        nodes.stream()
-            .filter(node -> node.role() == Role.CONTROLLER)
-            .map(NodeInfo::rpcEndpoint)
-            .anyMatch(endpoint ->
-                added.values().stream().anyMatch(node -> node.rpcEndpoint().equals(endpoint)));
+    boolean hasSameController = hasControllerOf(image);
     nodes.forEach(node -> added.remove(node.name()));
     added
         .values()
@@ -39,6 +36,27 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
             !hasSameController || node.role() != Role.QUERY || lostNodes.contains(node.name()));
     return new RestoreTarget(
         Stream.concat(nodes.stream(), added.values().stream()).toList(), logClusters);
+  }
+
+  private boolean hasControllerOf(MetadataImage image) {
+    Collection<NodeInfo> stored = image.readTable(Tables.NODES).values();
+    return nodes.stream()
+        .filter(node -> node.role() == Role.CONTROLLER)
+        .map(NodeInfo::rpcEndpoint)
+        .anyMatch(
+            endpoint -> stored.stream().anyMatch(node -> node.rpcEndpoint().equals(endpoint)));
+  }
+
+  /** A lost node's space still counts. Other hosts were installed with their whole topology. */
+  private Map<String, CountedNode> collectCountedNodes(MetadataImage image) {
+    if (!hasControllerOf(image)) {
+      return Map.of();
+    }
+    Map<String, CountedNode> counted = image.readTable(CountedNode.TABLE);
+    image.readTable(Tables.NODES).values().stream()
+        .filter(node -> node.role() == Role.QUERY)
+        .forEach(node -> counted.putIfAbsent(node.name(), new CountedNode(node.zone(), 0)));
+    return counted;
   }
 
   /** Returns {@code image} with only this topology's nodes and log clusters. */
@@ -58,6 +76,7 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
       registered.put(logClusters.getFirst().name(), logClusters.getFirst());
     }
     return image
+        .replaceTable(CountedNode.TABLE, collectCountedNodes(image))
         .replaceTable(Tables.NODES, keptNodes)
         .replaceTable(Tables.LOG_CLUSTERS, registered);
   }

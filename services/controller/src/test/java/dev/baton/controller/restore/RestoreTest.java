@@ -19,6 +19,7 @@ import dev.baton.metadata.protocol.PageVersion;
 import dev.baton.metadata.protocol.StoredPage;
 import dev.baton.metadata.registry.ApiKey;
 import dev.baton.metadata.registry.ClusterSettings;
+import dev.baton.metadata.registry.CountedNode;
 import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
@@ -127,6 +128,15 @@ class RestoreTest {
     assertThat(inPlace.withAddedNodes(image, List.of()).nodes()).containsExactly(controller, added);
     assertThat(inPlace.withAddedNodes(image, List.of("added"))).isEqualTo(inPlace);
     assertThat(relocated.withAddedNodes(image, List.of())).isEqualTo(relocated);
+
+    List<LogCluster> blue = List.of(new LogCluster("blue", "kafka", "first:3", Map.of(), false));
+    MetadataImage restored = new RestoreTarget(inPlace.nodes(), blue).replaceAddresses(image);
+    assertThat(restored.readTable(CountedNode.TABLE)).containsOnlyKeys("added");
+    assertThat(
+            new RestoreTarget(relocated.nodes(), blue)
+                .replaceAddresses(restored)
+                .readTable(CountedNode.TABLE))
+        .isEmpty();
   }
 
   @Test

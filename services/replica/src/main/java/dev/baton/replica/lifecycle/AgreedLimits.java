@@ -129,9 +129,9 @@ final class AgreedLimits {
   }
 
   /**
-   * Returns the zones of the query nodes whose space counts, by name: those of the topology, and
-   * all that this process has seen registered. One that was added later may be in the topology by
-   * now, so only a restart tells whether its removal has reduced the space.
+   * Returns the zones of the query nodes whose space counts, by name: those known at the start, and
+   * all that this process has seen registered. Only a restart tells whether a removed one has left
+   * the topology.
    */
   Map<String, String> collectZones() {
     return new TreeMap<>(zones);
