@@ -15,6 +15,15 @@ public record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
   /** Returns empty if the file is missing, damaged or unreadable. */
   public Optional<T> readValue() {
     try {
+      return readIntactValue();
+    } catch (IOException e) {
+      return ignoreDamage(e);
+    }
+  }
+
+  /** Returns empty if the file is missing or damaged. An I/O error may be transient. */
+  public Optional<T> readIntactValue() throws IOException {
+    try {
       return Optional.of(
           Json.parseStored(
               format.unwrapPayload(Files.readAllBytes(path), path.toString()),
@@ -22,9 +31,8 @@ public record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
               path.toString()));
     } catch (NoSuchFileException _) {
       return Optional.empty();
-    } catch (IOException | CorruptDataException e) {
-      LOG.warn("Treating the damaged file {} as missing: {}", path, e.getMessage());
-      return Optional.empty();
+    } catch (CorruptDataException e) {
+      return ignoreDamage(e);
     }
   }
 
@@ -34,5 +42,10 @@ public record JsonFile<T>(Path path, StoredFormat format, Class<T> type) {
     } catch (IOException e) {
       throw new UnavailableException("cannot write " + path + ": " + e.getMessage(), e);
     }
+  }
+
+  private Optional<T> ignoreDamage(Exception cause) {
+    LOG.warn("Treating the damaged file {} as missing: {}", path, cause.getMessage());
+    return Optional.empty();
   }
 }

@@ -13,10 +13,13 @@ import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.TableCache;
 import dev.baton.node.NodeContext;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +83,17 @@ public final class DiskCounter {
    * this server. Blocks. Create one for each process.
    *
    * @param directory holds the file {@code disk-counter}
+   * @param arePeersServing blocks, and returns whether all other servers run on their own disks
    * @throws InvalidInputException if the disk belongs to another server
-   * @throws UnavailableException if the metadata is unreachable or older than the disk
+   * @throws UnavailableException if the metadata is unreachable or older than the disk, or the
+   *     counter is unreadable
    */
-  public DiskCounter(Path directory, NodeContext node, String logCluster, String engine) {
+  public DiskCounter(
+      Path directory,
+      NodeContext node,
+      String logCluster,
+      String engine,
+      BooleanSupplier arePeersServing) {
     counterFile =
         new JsonFile<>(
             directory.resolve("disk-counter"), new StoredFormat("DCNT", 1), DiskGeneration.class);
@@ -100,7 +110,8 @@ public final class DiskCounter {
     features = node.cluster().watchFeatures();
     hasIdentityFile = verifyIdentity(node.dataDirectory());
 
-    Optional<DiskGeneration> stored = counterFile.readValue();
+    Optional<DiskGeneration> stored =
+        readCounter(counterFile, node.dataDirectory(), arePeersServing);
     Optional<DiskGeneration> initial =
         Futures.awaitResult(metadata.readEntry(TABLE, identity.node())).map(Versioned::value);
     isMetadataRestored = initial.map(entry -> entry.restored() != null).orElse(hasIdentityFile);
@@ -199,6 +210,23 @@ public final class DiskCounter {
     if (!hasIdentityFile && features.isEnabled(Feature.DISK_IDENTITY)) {
       identityFile.writeValue(identity);
       hasIdentityFile = true;
+    }
+  }
+
+  /** A start without the counter makes the disk stale for good, although the error may end. */
+  private static Optional<DiskGeneration> readCounter(
+      JsonFile<DiskGeneration> file, Path dataDirectory, BooleanSupplier arePeersServing) {
+    try {
+      return file.readIntactValue();
+    } catch (IOException e) {
+      Path overrideFile = dataDirectory.resolve("accept-data-loss");
+      if (Files.exists(overrideFile) || arePeersServing.getAsBoolean()) {
+        return file.readValue();
+      }
+      throw new UnavailableException(
+          "cannot read %s: %s; it retries until the error ends or all other servers run on their own disks; to give this disk up, create the file %s"
+              .formatted(file.path(), e, overrideFile),
+          e);
     }
   }
 

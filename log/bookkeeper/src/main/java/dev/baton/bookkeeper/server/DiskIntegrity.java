@@ -84,7 +84,7 @@ final class DiskIntegrity {
     sentinelFile = directory.resolve("sentinel");
     identityFile = directory.resolve("sentinel-identity");
 
-    counter = new DiskCounter(directory, node, logCluster, "bookkeeper");
+    counter = new DiskCounter(directory, node, logCluster, "bookkeeper", this::arePeersServing);
     reboots = new RebootDetector(directory, node, 1);
     isIntact = !counter.isStale() && hasOriginalSentinel();
     sparedEnds = new SparedEnds(directory, counter, node.cluster().watchFeatures());

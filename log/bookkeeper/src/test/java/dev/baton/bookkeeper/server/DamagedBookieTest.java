@@ -75,15 +75,17 @@ class DamagedBookieTest extends BookieFaultFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1_500, 14_000})
-  void twoBookiesOutlastReadErrorsAtTheirStart(long durationMs) throws Exception {
+  @CsvSource({"1500, false", "14000, false", "3000, true"})
+  void twoBookiesOutlastReadErrorsAtTheirStart(long durationMs, boolean isCounterUnreadable)
+      throws Exception {
     bookies.stopBookie(2);
     appendRecords(20);
     Map<Path, byte[]> contents = new HashMap<>();
     for (int index = 0; index < 2; index++) {
       bookies.stopBookie(index);
       Files.delete(bookies.getDisk(index).resolve(INDEX));
-      Path file = bookies.getDisk(index).resolve(JOURNAL);
+      Path file =
+          bookies.getDisk(index).resolve(isCounterUnreadable ? "bookie/disk-counter" : JOURNAL);
       contents.put(file, Files.readAllBytes(file));
       // A link to itself fails each open with an I/O error.
       Files.delete(file);

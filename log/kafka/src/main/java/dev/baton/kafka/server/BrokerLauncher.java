@@ -94,17 +94,20 @@ final class BrokerLauncher {
         BrokerAddresses.deriveClusterId(node.cluster().awaitSettings(), settings.logCluster());
     table = new SegmentTable(node.cluster().metadata(), settings.logCluster());
     layout = TopicLayout.of(settings.logCluster(), node.cluster().awaitSettings());
-    peers =
-        new BrokerPeers(
-            node.cluster(),
-            streamPeers()
-                .collect(
-                    Collectors.toMap(
-                        peer -> BrokerSettings.getNodeId(settings, peer), Server::name)));
+    peers = createPeers(settings, node);
     repairs = new RepairService(node.rpc(), disk, nodeId);
     features = node.cluster().watchFeatures();
     reboots = new RebootDetector(disk.root(), node, AckedEndRecorder.countPositions(layout));
     ackedEnds = new AckedEndRecorder(reboots, layout);
+  }
+
+  static BrokerPeers createPeers(LogServerSettings settings, NodeContext node) {
+    return new BrokerPeers(
+        node.cluster(),
+        settings.servers().stream()
+            .filter(peer -> !peer.name().equals(node.self().name()))
+            .collect(
+                Collectors.toMap(peer -> BrokerSettings.getNodeId(settings, peer), Server::name)));
   }
 
   /** Blocks until the broker serves. Throws {@link CancellationException} once closed. */

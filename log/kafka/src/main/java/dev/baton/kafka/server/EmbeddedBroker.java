@@ -8,6 +8,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerStartup;
 import dev.baton.kafka.metadata.TopicLayout;
 import dev.baton.kafka.repair.BrokerDirectory;
+import dev.baton.kafka.repair.BrokerPeers;
 import dev.baton.kafka.repair.RepairProtocol;
 import dev.baton.kafka.repair.RepairService.Phase;
 import dev.baton.node.NodeCondition;
@@ -55,10 +56,17 @@ public final class EmbeddedBroker implements Service {
   private volatile Optional<String> checkpointFailure = Optional.empty();
 
   private EmbeddedBroker(LogServerSettings settings, NodeContext node) {
+    BrokerPeers peers = BrokerLauncher.createPeers(settings, node);
     counter =
         LogServerStartup.retryUntilAvailable(
             node.health(),
-            () -> new DiskCounter(node.dataDirectory(), node, settings.logCluster(), "kafka"));
+            () ->
+                new DiskCounter(
+                    node.dataDirectory(),
+                    node,
+                    settings.logCluster(),
+                    "kafka",
+                    () -> peers.findMaxDiskLatencyMs().isPresent()));
     disk =
         new BrokerDirectory(
             node.dataDirectory(),
