@@ -115,7 +115,7 @@ code of its time, so some names in it no longer exist.
 - [K18, limits-5: Two isolated query nodes ignored a deletion and a new partition](bug-isolated-majority-confirms-map.md)
 - [K19, K20: Metric answers rested on guesses that they did not report](bug-metric-guesses-without-warning.md)
 - [K1: a rebooted log server took a peer's silence as proof](bug-rebooted-log-server-trusts-timeout.md)
-- [K20, K21, K22, K57, operator-8, opsfix-3: Limits of alerts that remain](bug-open-limits-of-alerts.md)
+- [opsfix-3, K20, K21, K22, K57, operator-8: Alerts judged incomplete data, and dropped notifications silently](bug-open-limits-of-alerts.md)
 - [K23: At feature level 1, replicas dropped files independently](bug-level-1-replicas-differ.md)
 - [K28: a partition waits if its writer is lost with its log cluster](bug-writer-lost-with-log-cluster.md)
 - [K2: `abandon` took unreachable nodes for stopped ones](bug-abandon-across-network-cut.md)
@@ -150,7 +150,7 @@ code of its time, so some names in it no longer exist.
 - [core-2: read errors on two bookies shortened a segment silently](bug-two-bookies-without-inventory.md)
 - [core-6: a broker with a damaged checkpoint took truncated logs as intact](bug-damaged-broker-checkpoint.md)
 - [core-7: abandoning one log cluster discarded events that were acked on another](bug-abandon-drops-pending-successor.md)
-- [history-1: Packet loss on the leading controller's zone stopped partitions (partly fixed)](bug-lossy-leader-zone.md)
+- [history-1: Packet loss on the leading controller's zone stopped partitions](bug-lossy-leader-zone.md)
 - [jobs-10: `baton consume` committed events into a deleted file](bug-consumer-commits-to-deleted-file.md)
 - [jobs-15, leads-11, connectors-4: Recipients missed an alert, or got a false resolution](bug-recipients-miss-notifications.md)
 - [jobs-16: A rule counted other events than the equal query](bug-rules-drop-filter-type.md)
@@ -230,9 +230,24 @@ code of its time, so some names in it no longer exist.
 - [tenants-3: one environment filled a partition's deduplication window](bug-one-environment-fills-window.md)
 - [K30, K31, logfix-2: waits whose only alternative is a loss](bug-partitions-wait-for-nodes.md)
 - [record-3: One cut link made a query node fail queries on Kafka](bug-reader-cut-from-kafka.md)
-- [datafix-1: After a restore, the resend of a damaged batch is acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
+- [datafix-1: the resend of a batch in a gap was acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
 - [admin-1: a restore dropped a query node that was added later, and a size limit erased the history](bug-restore-ignores-added-node.md)
 - [senders-4: Rules differed from the manual at boundaries](bug-rule-boundary-cases.md)
-- [K45, O7, K53, K54: Time bounds that were not repeated or not tried](bug-slow-machine.md)
+- [K45, K53, K54, K58: Time bounds that were not repeated or not changed](bug-slow-machine.md)
 - [O9: A healthy ingest node failed `/readyz` after another zone's fault](bug-unready-during-election.md)
-- [Fixes that are written but not applied](pending-fixes.md)
+- [audit-2: `abandon` dropped batch IDs that a running replica had](bug-abandon-drops-peer-ids.md)
+- [O7: A node that ran in short bursts was not demoted](bug-bursts-escape-demotion.md)
+- [S8: A cut of one link paused a switch to Kafka](bug-cut-link-fails-kafka-check.md)
+- [rulefix-2, rulefix-3: Edits did not apply to queued notifications and overdue evaluations](bug-edits-miss-queued-work.md)
+- [K19: an SDK's first export was not counted](bug-first-export-omitted.md)
+- [rulefix-1: A burst before a new trigger's first whole window was never evaluated](bug-first-window-never-evaluated.md)
+- [After `abandon`, a former replica's files stopped answers for 60 s](bug-former-replica-delays-answers.md)
+- [Full links were treated as faults (history-2, history-3, history-4, links-1)](bug-full-links.md)
+- [`baton local start` turned TLS off](bug-local-start-disables-tls.md)
+- [sdks-2: The console's charts of metrics were wrong](bug-metric-chart-buckets.md)
+- [sdks-4, sdks-5: Rules continued from a lost job state as if nothing was missing](bug-older-job-state-hides-loss.md)
+- [Ingest nodes passed `/readyz` before they could ack](bug-ready-before-writers.md)
+- [Three leads on restarts of job nodes and loads of the console](bug-restart-and-load-leads-of-rules.md)
+- [runbook-1: a query node with an old topology erased history while an added node was absent](bug-stale-topology-erases-history.md)
+- [Two rare seeds: a needless takeover, and a late one](bug-stall-and-pause-evidence.md)
+- [senders-3: One wrong clock and an outage of the job nodes caused false alerts](bug-wrong-clock-misplaces-backlog.md)
