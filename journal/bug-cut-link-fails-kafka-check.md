@@ -7,6 +7,7 @@ only the third broker answered it. On real processes that failed the check in tw
 
 **Fix.** The count of answers guards against a cluster without a KRaft quorum, whose in-sync sets are stale. If a broker is fenced, the others span two zones and KRaft's leader answers, the in-sync sets now decide.
 
-**Cost.** One more call in a check that would have failed. A single call that goes to the hidden broker can still fail one check.
+**Cost.** One more call in a check that would have failed. A single call that goes to the hidden broker can still fail one check. The first version asked KRaft only after the probe of 5 s, so such a
+failure stayed visible for 8 s, which was enough to pause a switch.
 
 **Test.** The end of `SlowBrokerTest`.

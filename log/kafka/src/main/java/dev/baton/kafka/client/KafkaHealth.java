@@ -60,7 +60,7 @@ final class KafkaHealth {
       }
       List<BrokerDisk> disks = BrokerDisk.describeDisks(admin, topic.getName());
       if (hasZones) {
-        checkReplicas(brokers, hasQuorum(disks) || hasQuorumBehindCutLink(brokers));
+        checkReplicas(brokers, hasQuorum(brokers, disks));
         if (checkSegmentEnds()) {
           checkTopicSettings();
         }
@@ -105,8 +105,9 @@ final class KafkaHealth {
   }
 
   /** Brokers that did not describe their {@code disks} in time are asked again, for longer. */
-  private boolean hasQuorum(List<BrokerDisk> disks) {
+  private boolean hasQuorum(Collection<Node> brokers, List<BrokerDisk> disks) {
     return Availability.hasQuorum(disks.stream().map(BrokerDisk::rack).toList())
+        || hasQuorumBehindCutLink(brokers)
         || Futures.awaitResult(brokerProbe.probeBrokers(admin, QUORUM_TIMEOUT_MS))
             != Availability.NO_QUORUM;
   }
