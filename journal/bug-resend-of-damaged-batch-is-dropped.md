@@ -1,4 +1,4 @@
-# datafix-1: the resend of a batch in a gap was acked and not stored
+# datafix-1, audit-1: the resend of a batch in a gap was acked and not stored
 
 A model testing the fixes of restores damaged one byte of a data file in both replicas and the backup, ran `restore --discard-log`, and resent the batches with the same keys.
 The resends of the 10 lost batches got 200, and `COUNT` stayed at 0 of 30.
@@ -8,7 +8,7 @@ The resends of the 10 lost batches got 200, and `COUNT` stayed at 0 of 30.
 A writer took each ID in its window for a stored batch, and nothing told it that the replicas had lost one. That has three forms:
 
 - A restore offered the IDs of all files in the stored manifest, damaged or not. If the node's disk was empty and the backup damaged, no manifest was stored, and it offered none: intact batches were then stored twice.
-- `abandon` keeps the IDs of what a replica has read, although that replica may then lose it.
+- `abandon` keeps the IDs of what a replica has read, although that replica may then lose it. A model auditing `abandon` showed this with a replica whose disk was lost (audit-1).
 - `accept-data-loss` makes a gap while the writer runs.
 
 ## Fix

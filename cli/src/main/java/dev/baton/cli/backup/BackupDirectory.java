@@ -3,6 +3,7 @@ package dev.baton.cli.backup;
 import dev.baton.cli.config.DirectoryLock;
 import dev.baton.common.BatonException;
 import dev.baton.common.ConflictException;
+import dev.baton.common.CorruptDataException;
 import dev.baton.common.Feature;
 import dev.baton.common.Futures;
 import dev.baton.common.InvalidInputException;
@@ -116,7 +117,7 @@ public record BackupDirectory(Path path) {
 
   /** Controllers on old disks answer this process, which has seen no newer metadata. */
   private void requireIncludesStored(MetadataImage image) throws IOException {
-    MetadataImage stored = getImageDirectory().readImage();
+    MetadataImage stored = readEarlierImage();
     if (stored.findSettings().isEmpty()) {
       return;
     }
@@ -198,8 +199,7 @@ public record BackupDirectory(Path path) {
       }
     }
     Optional<String> otherId =
-        getImageDirectory()
-            .readImage()
+        readEarlierImage()
             .findSettings()
             .map(ClusterSettings::clusterId)
             .filter(id -> !id.equals(settings.clusterId()));
@@ -207,6 +207,18 @@ public record BackupDirectory(Path path) {
       throw new InvalidInputException(
           "--output %s holds a backup of cluster %s, not of %s"
               .formatted(path, otherId.get(), settings.clusterId()));
+    }
+  }
+
+  /** Without it, nothing shows whether an update would replace another cluster's or newer data. */
+  private MetadataImage readEarlierImage() throws IOException {
+    try {
+      return getImageDirectory().readImage();
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException(
+          "%s; back up into another directory, or move %s away if this is the running cluster's backup"
+              .formatted(e.getMessage(), path.resolve("metadata")),
+          e);
     }
   }
 

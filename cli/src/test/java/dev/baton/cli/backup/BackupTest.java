@@ -64,6 +64,17 @@ class BackupTest {
   }
 
   @Test
+  void damagedMetadataIsKeptAndTheErrorNamesTheRemedy() throws IOException {
+    BackupDirectory backup = createBackup();
+    Path image = backup.getReplicasDirectory().resolveSibling("metadata/image");
+    Files.writeString(image, "damaged");
+
+    assertThatThrownBy(() -> backup.storeMetadata(createImage(11)))
+        .hasMessageContaining("back up into another directory");
+    assertThat(image).hasContent("damaged");
+  }
+
+  @Test
   void reportsAPartitionWhoseEndNoWriterConfirms() {
     try (TestNodes nodes = new TestNodes(new InMemoryMetadataStore(), directory)) {
       assertThat(PartitionEnds.fetchEnds(nodes.createClientAccess(), 1).findOmission(0, 0))

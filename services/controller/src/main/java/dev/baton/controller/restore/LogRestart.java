@@ -27,6 +27,7 @@ import dev.baton.metadata.registry.Tables;
 import dev.baton.transport.rpc.RpcClient;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Gives every partition a new log after a restore that discarded the old one. Its epochs and
@@ -53,6 +55,9 @@ public final class LogRestart {
 
   /** More events than a partition can take in one second. */
   private static final long SEQUENCES_PER_EPOCH = 1L << 22;
+
+  /** Covers the events of an open segment during the minutes in which it is ahead of the clock. */
+  private static final int EPOCH_MARGIN = 64;
 
   private LogRestart() {}
 
@@ -78,9 +83,16 @@ public final class LogRestart {
     Plan plan =
         new Plan(
             stored.routes().stream().map(route -> moveRoute(route, selectLogCluster)).toList());
+    Collection<Retention> retentions = image.readTable(Tables.RETENTION).values();
+    Map<String, Route> lostRoutes = image.readTable(Tables.ROUTES);
     Map<Integer, Checkpoint> starts = new TreeMap<>();
     for (Route route : plan.routes()) {
-      int epoch = ClockNumbers.computeNext(route.nextEpoch(), restart.timeMs());
+      int epoch =
+          ClockNumbers.computeNext(
+              Math.max(
+                  route.nextEpoch(),
+                  computeEpochAboveSequences(retentions, lostRoutes, route.partition())),
+              restart.timeMs());
       // The jobs take sequence 0 of a system partition for an empty state.
       long sequence =
           route.partition() < settings.partitionCount() ? epoch * SEQUENCES_PER_EPOCH : 0;
@@ -96,6 +108,21 @@ public final class LogRestart {
                 Tables.SINGLETON_KEY,
                 finalized.withLogRestart(
                     restart, selectLogCluster.apply(settings.initialLogCluster()))));
+  }
+
+  /** Each abandonment advances the sequences by minutes of the clock. */
+  private static int computeEpochAboveSequences(
+      Collection<Retention> retentions, Map<String, Route> routes, int partition) {
+    long sequence =
+        Stream.concat(
+                retentions.stream().map(retention -> retention.startOf(partition)),
+                Stream.ofNullable(routes.get(Table.formatKey(partition)))
+                    .flatMap(route -> route.segments().stream())
+                    .flatMap(segment -> Stream.ofNullable(segment.end())))
+            .mapToLong(Checkpoint::sequence)
+            .max()
+            .orElse(0);
+    return Math.toIntExact(sequence / SEQUENCES_PER_EPOCH + EPOCH_MARGIN);
   }
 
   private static Route moveRoute(Route lost, UnaryOperator<String> selectLogCluster) {

@@ -10,6 +10,7 @@ import dev.baton.common.Json;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.controller.zookeeper.LineageHistory;
+import dev.baton.log.Checkpoint;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
@@ -140,6 +141,26 @@ class RestoreTest {
   }
 
   @Test
+  void newLogStartsAboveAnAbandonmentThatFollowedARecentRestore() {
+    RestoreTarget target =
+        new RestoreTarget(
+            List.of(), List.of(new LogCluster("blue", "kafka", "target:1", Map.of(), false)));
+    MetadataImage original =
+        createImage(10).replaceTable(Tables.ROUTES, Map.of("0", createRoute(0, "blue")));
+    Checkpoint start = readLogStart(LogRestart.discardLog(original, target, RESTART));
+    Checkpoint end = new Checkpoint(start.position(), start.sequence() + 1_000_000_000, 0);
+    Route abandoned =
+        createRoute(0, "blue")
+            .withSuccessor(end, Segment.ofOpen(new SegmentId(0, 2, 8), "blue", "ingest-1"));
+
+    MetadataImage restored =
+        LogRestart.discardLog(
+            original.replaceTable(Tables.ROUTES, Map.of("0", abandoned)), target, RESTART);
+
+    assertThat(readLogStart(restored).sequence()).isGreaterThan(end.sequence());
+  }
+
+  @Test
   void discardingTheLogKeepsNoAddressOrCredentialOfTheOriginal() {
     Map<String, String> password = Map.of("sasl.jaas.config", "secret");
     MetadataImage backup =
@@ -224,6 +245,10 @@ class RestoreTest {
 
   private static NodeInfo createNode(String name, String host) {
     return new NodeInfo(name, Role.QUERY, "a", new Endpoint(host, 1), "http://" + host, null);
+  }
+
+  private static Checkpoint readLogStart(MetadataImage image) {
+    return image.readTable(Tables.RETENTION).get(Tables.SINGLETON_KEY).startOf(0);
   }
 
   private static Route createRoute(int partition, String logCluster) {
