@@ -40,3 +40,14 @@ That costs one read of the metadata and one sync for each change. It waits for i
 So the case remains only if no query node runs, or all their disks stall or fail.
 
 Tests: `MetadataIdentityTest.requestedUpdateStoresEveryEarlierChange` and `KeyLeaseTest.nodeStoresTheMetadataBeforeItConfirmsAChangeUnlessItsDiskStalls`.
+
+## What else was checked
+
+- **Controllers with an old `baton.yaml`.** recovery-2 is not reopened: `RouteConfirmation` takes its nodes from the restored metadata. operator-2 was, as [runbook-1](bug-stale-topology-erases-history.md).
+  If only a query node that was added after the backup has a newer copy, no controller knows of it, and the restore proceeds as in K41.
+- **No feature gate on the restore's tables and calls.** `ancestry`, `route-confirmation` and `counted-nodes` are tables that earlier releases never read. `restore.read-ids` is called only after `--discard-log`,
+  which finalizes the upgrade, and a failure only omits IDs. An earlier bookie answers the search as an absent ledger.
+- **`--discard-log` compares no checksums.** Open, and without an attempt. Two replicas can have different events at one sequence only if a restore kept the log with `--lost` for both a query node and
+  the log cluster that knew a later segment, and that node returns for a later `--discard-log`. A manifest has a checksum only at its end and at ended epochs, so two such replicas have none to compare.
+  A fix would have to record in each manifest which restore its events follow.
+- **K10's route.** Rebuilding routes from the log's segments is still untried. A segment names its successor only after a handoff; after a takeover or an evacuation, only the lost route has its end.

@@ -11,6 +11,7 @@ import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.Position;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
@@ -148,7 +149,7 @@ class RestoreTest {
     MetadataImage original =
         createImage(10).replaceTable(Tables.ROUTES, Map.of("0", createRoute(0, "blue")));
     Checkpoint start = readLogStart(LogRestart.discardLog(original, target, RESTART));
-    Checkpoint end = new Checkpoint(start.position(), start.sequence() + 1_000_000_000, 0);
+    Checkpoint end = new Checkpoint(new Position(1, 5), start.sequence() + 1_000_000_000, 0);
     Route abandoned =
         createRoute(0, "blue")
             .withSuccessor(end, Segment.ofOpen(new SegmentId(0, 2, 8), "blue", "ingest-1"));

@@ -60,9 +60,11 @@ class GapPublisherTest extends ReplicaScenario {
 
   @Test
   void formerReplicaDelaysNoAnswerAfterAnAbandonment() {
-    SimulatedQueryNode node = startPlacedPair(UNLIMITED).getFirst();
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    SimulatedQueryNode node = nodes.getFirst();
     appendBatches(1, 5, 20_000);
-    placeReplicas("a");
+    // A node that returns keeps its files for minutes.
+    restartNode(nodes.getLast(), () -> placeReplicas("a"));
 
     cluster.abandonedRange = new SequenceRange(5, 10);
     appendBatches(2, 5, 0);
