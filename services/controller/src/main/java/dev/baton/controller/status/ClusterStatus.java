@@ -7,10 +7,12 @@ import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.controller.switching.SwitchHistory;
 import dev.baton.controller.switching.SwitchView;
+import dev.baton.metadata.registry.Role;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +90,10 @@ public record ClusterStatus(
     return new ClusterStatus(
         problems.isEmpty(),
         problems,
-        listFallbackWarnings(partitions, logClusters),
+        Stream.concat(
+                listFallbackWarnings(partitions, logClusters).stream(),
+                describeMissingJobNode(snapshot))
+            .toList(),
         snapshot.settings().resolveFeatureLevel(),
         FeatureGate.SUPPORTED_LEVEL,
         snapshot.settings().partitionCount(),
@@ -108,6 +113,13 @@ public record ClusterStatus(
         consumers,
         partitions.stream().filter(view -> snapshot.isDataPartition(view.partition())).toList(),
         partitions.stream().filter(view -> !snapshot.isDataPartition(view.partition())).toList());
+  }
+
+  /** A cluster without rules needs none. */
+  private static Stream<String> describeMissingJobNode(ClusterSnapshot snapshot) {
+    return snapshot.listNodes(Role.JOB).isEmpty()
+        ? Stream.of("no job node is registered, so no trigger or SLO is evaluated; start one")
+        : Stream.empty();
   }
 
   private static List<String> listFallbackWarnings(

@@ -70,6 +70,13 @@ class ClusterStatusTest {
   }
 
   @Test
+  void namesTheLackOfAJobNode() {
+    cluster.nodes.remove("job-1");
+
+    assertThat(getStatus().warnings()).singleElement(STRING).contains("no job node");
+  }
+
+  @Test
   void namesEachProblem() {
     cluster.setSilence("ingest-1", 5_000);
     reportReplica("query-2", 20, 42_000);
