@@ -49,5 +49,5 @@ Tests: `MetadataIdentityTest.requestedUpdateStoresEveryEarlierChange` and `KeyLe
   which finalizes the upgrade, and a failure only omits IDs. An earlier bookie answers the search as an absent ledger.
 - **`--discard-log` compares no checksums.** Open, and without an attempt. Two replicas can have different events at one sequence only if a restore kept the log with `--lost` for both a query node and
   the log cluster that knew a later segment, and that node returns for a later `--discard-log`. A manifest has a checksum only at its end and at ended epochs, so two such replicas have none to compare.
-  A fix would have to record in each manifest which restore its events follow.
+  A fix would have to record in each manifest which restore its events follow. `ShardFillTest.refusesACopyWithOtherEventsInTheSameOpenEpoch` is expected to fail.
 - **K10's route.** Rebuilding routes from the log's segments is still untried. A segment names its successor only after a handoff; after a takeover or an evacuation, only the lost route has its end.

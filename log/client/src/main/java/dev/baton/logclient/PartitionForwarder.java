@@ -7,6 +7,7 @@ import dev.baton.common.ErrorCode;
 import dev.baton.common.EventLoop;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
+import dev.baton.log.format.IdRun;
 import dev.baton.log.map.FencedLog;
 import dev.baton.log.map.StaleMapException;
 import dev.baton.logclient.protocol.AppendReply;
@@ -157,6 +158,11 @@ final class PartitionForwarder {
         releaseBatch(held, sentGeneration);
         switch (declined.cause()) {
           case LOOKUP -> held.ack().complete(new FencedLog.Lookup(null, declined.logTimeMs()));
+          case LOST ->
+              held.ack()
+                  .complete(
+                      new FencedLog.Lookup(
+                          null, declined.logTimeMs(), IdRun.UNKNOWN_SEQUENCE, true));
           case STALE_MAP -> held.ack().completeExceptionally(new StaleMapException());
           case THROTTLED ->
               held.ack()

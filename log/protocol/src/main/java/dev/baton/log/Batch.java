@@ -7,7 +7,7 @@ package dev.baton.log;
  * @param eventCount how many sequence numbers the batch takes
  * @param payload opaque to the log and never modified; one block on a data partition
  * @param isReplacement whether it repeats an earlier batch with this ID, which the replicas have
- *     lost. Only a writer sets it
+ *     lost.
  */
 public record Batch(
     BatchId id, int environmentId, int eventCount, byte[] payload, boolean isReplacement) {

@@ -2,7 +2,9 @@ package dev.baton.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
@@ -102,6 +104,52 @@ class ShardFillTest {
     }
 
     assertThat(shard.getGaps()).isEqualTo(SequenceSet.of(10, 20));
+  }
+
+  /** A restore with {@code --lost} has used the same epoch and sequences for other batches. */
+  @Test
+  @ExpectedFailure(bug = "K10", message = "the refusal of a diverged copy")
+  void refusesACopyWithOtherEventsInTheSameOpenEpoch() throws IOException {
+    ShardFiles own = writeShard(7, 1);
+    ShardFiles diverged = writeShard(8, 2);
+
+    try (FileSet files = diverged.acquireFiles()) {
+      List<ShardSource> sources = List.of(new ReplicaBackup.BackupSource(directory, files));
+      assertThat(catchThrowable(() -> ReplicaBackup.fillShard(own, files.manifest(), sources)))
+          .as("the refusal of a diverged copy")
+          .isNotNull();
+    } finally {
+      own.closeFiles();
+      diverged.closeFiles();
+    }
+  }
+
+  /** Returns a shard with one flush for each batch, from the start of epoch 1. */
+  private ShardFiles writeShard(int environmentId, int batchCount) throws IOException {
+    ShardFiles written =
+        new ShardFiles(
+            new ShardStorage(
+                new LocalDisk(directory.resolve("environment-" + environmentId)),
+                "test",
+                FeatureGate.ALL_ENABLED),
+            0);
+    written.loadFiles();
+    new ShardRepair(written).skipTo(Checkpoint.START);
+    for (int index = 0; index < batchCount; index++) {
+      LogBlock block =
+          new LogBlock(
+              new LoggedBatch(
+                  new Position(1, index),
+                  10L * index,
+                  0,
+                  TestEvents.createBatch(environmentId, 10L * index, 10)));
+      Checkpoint end =
+          new Checkpoint(
+              new Position(1, index + 1), block.endSequence(), 100L * environmentId + index);
+      new ShardWriter(written)
+          .appendFiles(UnsyncedFiles.writeBlocks(written, List.of(block), null, 0), end, List.of());
+    }
+    return written;
   }
 
   /** Returns a manifest whose events are all in a gap. */

@@ -93,15 +93,14 @@ final class AppendEndpoint {
           "this is a resend, and the running replicas of partition %d lack the first copy; start the query nodes %s, which may have it, or remove them with baton node remove NAME"
               .formatted(request.partition(), gaps.awaitedNodes()));
     }
-    Batch resolved = gaps.isBatchLost(endSequence) ? batch.markReplacement() : batch;
-    return writing
-        .writer()
-        .findAck(resolved)
+    boolean isLost = gaps.isBatchLost(endSequence);
+    PartitionWriter writer = writing.writer();
+    return (isLost ? writer.findPendingAck(batch.id()) : writer.findAck(batch.id()))
         .map(ack ->
             request.condition().isLookup() && host.features().isEnabled(Feature.BATCH_SEQUENCES)
                 ? toLookupReply(writing, batch.id(), ack)
                 : toReply(writing, ack))
-        .orElseGet(() -> handleUnknownBatch(writing, request, resolved));
+        .orElseGet(() -> handleUnknownBatch(writing, request, isLost));
   }
 
   private ReplicaGaps getGaps(AppendRequest request) {
@@ -109,12 +108,17 @@ final class AppendEndpoint {
   }
 
   private CompletableFuture<AppendReply> handleUnknownBatch(
-      PartitionAgent.Writing writing, AppendRequest request, Batch batch) {
+      PartitionAgent.Writing writing, AppendRequest request, boolean isLost) {
+    Batch batch = isLost ? request.batch().markReplacement() : request.batch();
     PartitionWriter writer = writing.writer();
     if (request.condition().isLookup()) {
       return writer
           .raiseFence(batch.environmentId(), request.condition().version())
-          .thenCompose(_ -> declineBatch(writing, AppendReply.Declined.Cause.LOOKUP, ""));
+          .thenCompose(_ ->
+              declineBatch(
+                  writing,
+                  isLost ? AppendReply.Declined.Cause.LOST : AppendReply.Declined.Cause.LOOKUP,
+                  ""));
     }
     String exceededLimit = limits.findRefusal(request.partition(), batch);
     if (exceededLimit != null) {

@@ -81,7 +81,9 @@ public sealed interface AppendReply extends BinaryValue {
     public enum Cause {
       LOOKUP,
       STALE_MAP,
-      THROTTLED
+      THROTTLED,
+      /** A lookup has found the batch's ID, but the replicas have lost it. From feature level 4. */
+      LOST
     }
 
     @Override

@@ -19,8 +19,13 @@ public interface FencedLog {
    * @param position null if the partition lacks the batch
    * @param logTimeMs the partition's log time, at which the fence is durable
    * @param endSequence the sequence after the batch, if the writer knows it
+   * @param isLost whether the partition had the batch, and its replicas have lost it
    */
-  record Lookup(@Nullable Position position, long logTimeMs, long endSequence) {
+  record Lookup(@Nullable Position position, long logTimeMs, long endSequence, boolean isLost) {
+    public Lookup(@Nullable Position position, long logTimeMs, long endSequence) {
+      this(position, logTimeMs, endSequence, false);
+    }
+
     public Lookup(@Nullable Position position, long logTimeMs) {
       this(position, logTimeMs, IdRun.UNKNOWN_SEQUENCE);
     }

@@ -6,7 +6,9 @@ import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -79,6 +81,9 @@ public final class MappedAppender {
     private final PartitionMap map;
     private final long deadlineMs;
 
+    /** The batches that a lookup has reported as lost, and that consumers have read already. */
+    private final Set<BatchId> lostIds = ConcurrentHashMap.newKeySet();
+
     private Attempt(PartitionMap map, long deadlineMs) {
       this.map = map;
       this.deadlineMs = deadlineMs;
@@ -114,15 +119,23 @@ public final class MappedAppender {
         int partition, int environmentId, BatchId id) {
       return log.findBatch(
               partition, environmentId, id, map.version(), deadlineMs - loop.monotonicMs())
-          .thenApply(lookup ->
-              Optional.ofNullable(lookup.position())
-                  .map(position ->
-                      new StoredBatch(new Ack(partition, position), lookup.endSequence())));
+          .thenApply(lookup -> {
+            if (lookup.isLost()) {
+              lostIds.add(id);
+            }
+            return Optional.ofNullable(lookup.position())
+                .map(position ->
+                    new StoredBatch(new Ack(partition, position), lookup.endSequence()));
+          });
     }
 
     private CompletableFuture<Ack> appendToOwner(Batch batch) {
       int owner = map.selectOwner(batch.id());
-      return log.appendBatch(owner, batch, map.version(), deadlineMs - loop.monotonicMs())
+      return log.appendBatch(
+              owner,
+              lostIds.contains(batch.id()) ? batch.markReplacement() : batch,
+              map.version(),
+              deadlineMs - loop.monotonicMs())
           .thenApply(position -> new Ack(owner, position));
     }
   }

@@ -4,6 +4,7 @@ import dev.baton.common.ConflictException;
 import dev.baton.common.DeadlineTimer;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
+import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
@@ -129,18 +130,23 @@ public final class PartitionWriter {
 
   /**
    * Completes with a position at or before which the batch is durable. A duplicate of an
-   * unconfirmed batch shares its outcome. A failure is an {@link UnavailableException}.
+   * unconfirmed batch shares its outcome. A replacement is stored although the window has its ID. A
+   * failure is an {@link UnavailableException}.
    */
   public CompletableFuture<Position> appendBatch(Batch batch) {
-    return findAck(batch).orElseGet(() -> acceptBatch(batch));
+    return (batch.isReplacement() ? findPendingAck(batch.id()) : findAck(batch.id()))
+        .orElseGet(() -> acceptBatch(batch));
   }
 
-  /**
-   * Returns the ack of a batch that is confirmed or accepted; for a replacement, only the latter.
-   */
-  public Optional<CompletableFuture<Position>> findAck(Batch batch) {
-    if (batch.isReplacement() || !state.window().containsId(batch.id())) {
-      return acks.findAck(batch.id());
+  /** Returns the ack of a batch that is accepted, but not yet confirmed. */
+  public Optional<CompletableFuture<Position>> findPendingAck(BatchId id) {
+    return acks.findAck(id);
+  }
+
+  /** Returns the ack of a batch that is confirmed or accepted. */
+  public Optional<CompletableFuture<Position>> findAck(BatchId id) {
+    if (!state.window().containsId(id)) {
+      return acks.findAck(id);
     }
     return Optional.of(
         lease.isValid()

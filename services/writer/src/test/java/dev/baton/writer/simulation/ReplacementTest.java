@@ -7,11 +7,13 @@ import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LoggedBatch;
 import dev.baton.log.PartitionCursor;
-import dev.baton.log.PartitionedLog;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.SequenceRange;
+import dev.baton.log.map.MappedAppender;
+import dev.baton.log.map.PartitionMap;
 import dev.baton.log.simulation.Simulation;
+import dev.baton.logclient.RemotePartitionedLog;
 import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
@@ -28,8 +30,8 @@ class ReplacementTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
-  private final PartitionedLog log = cluster.startNode("client").log();
+      new SimulatedCluster(simulation, 3, 2, SimulatedCluster.SMALL_LIMITS);
+  private final RemotePartitionedLog log = cluster.startNode("client").log();
 
   /** The larger batches are fragmented. */
   @ParameterizedTest
@@ -47,10 +49,10 @@ class ReplacementTest {
     simulation.advanceTime(30_000);
 
     acks.forEach(ack -> assertThat(ack).isCompleted());
-    assertThat(readBatches())
+    assertThat(readBatches(0))
         .map(logged -> logged.batch().id().low())
         .containsExactly(0L, 1L, 2L, 1L);
-    assertThat(readBatches())
+    assertThat(readBatches(0))
         .map(LoggedBatch::isDuplicate)
         .containsExactly(false, false, false, true);
   }
@@ -68,7 +70,27 @@ class ReplacementTest {
         .map(CompletableFuture::isCompletedExceptionally)
         .containsExactly(false, true, false);
     assertThat(acks.get(1).exceptionNow()).hasMessageContaining("query-2");
-    assertThat(readBatches()).hasSize(3);
+    assertThat(readBatches(0)).hasSize(3);
+  }
+
+  @Test
+  void newOwnerStoresALostBatchOnceAndOnlyForReplicas() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of()));
+    PartitionMap moved = PartitionMap.createInitial(List.of(0)).moveTo(List.of(1), 1);
+    MappedAppender appender = new MappedAppender(log, cluster.getNode("client").process());
+
+    for (int index = 0; index < 6; index++) {
+      CompletableFuture<?> ack =
+          appender.appendBatch(
+              _ -> moved, new Batch(new BatchId(7, index % 3), 1, 2, new byte[10]), 10_000);
+      simulation.advanceTime(1_000);
+      assertThat(ack).isCompleted();
+    }
+
+    assertThat(readBatches(0)).hasSize(3);
+    assertThat(readBatches(1)).map(LoggedBatch::isDuplicate).containsExactly(true);
   }
 
   private void recordGaps(ReplicaGaps gaps) {
@@ -84,9 +106,9 @@ class ReplacementTest {
         .toList();
   }
 
-  private List<LoggedBatch> readBatches() {
+  private List<LoggedBatch> readBatches(int partition) {
     List<LoggedBatch> batches = new ArrayList<>();
-    try (PartitionCursor cursor = log.openCursor(0, Checkpoint.START)) {
+    try (PartitionCursor cursor = log.openCursor(partition, Checkpoint.START)) {
       for (int readCount = 0; readCount < 50; readCount++) {
         CompletableFuture<ReadResult> read = cursor.readNext();
         simulation.advanceUntil(5_000, read::isDone);
