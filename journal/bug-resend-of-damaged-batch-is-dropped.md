@@ -29,7 +29,7 @@ The window also kept no sequence for up to 255 IDs after a restore, whose jump e
 
 A restore reads the last 15 minutes of each replica once more. The table and the bit need feature level 4.
 A resend that arrives before the damage is found and its loss accepted is a duplicate of an acked batch, and shares its fate. If one of the batch's datasets was
-deleted since the first copy, the resend is a new batch, and consumers process its other datasets again too.
+deleted since the first copy, the resend is a new batch, and consumers process its other datasets again too (datafix-2).
 
 ## Tests
 
