@@ -21,15 +21,14 @@ It refuses the resend while a silent node may have the batch, because an ack cou
 Removing the IDs as `abandon` does was rejected. After damage, consumers and rules have read the first copy, and would process the resend too. A replacement has a bit that makes them skip it.
 Recording a gap as soon as one replica has it was rejected too: after a restore, an empty replica often has one for seconds, until its peer has started.
 
-A model reviewing the fix saw that after a change of the environment's partitions, the new owner stored the resend without that bit. The former owner's lookup now reports the loss, and the sender sets the bit.
+A model reviewing the fix saw that after a change of the environment's partitions, the new owner stored the resend without that bit. The former owner's lookup now reports the loss, and the sender sets the bit. If one of the batch's datasets was deleted meanwhile, only the others get it (`ResendTest`).
 
 The window also kept no sequence for up to 255 IDs after a restore, whose jump exceeds an offset of 32 bits. It now does.
 
 ## Cost and limits
 
 A restore reads the last 15 minutes of each replica once more. The table and the bit need feature level 4.
-A resend that arrives before the damage is found and its loss accepted is a duplicate of an acked batch, and shares its fate. If one of the batch's datasets was
-deleted since the first copy, the resend is a new batch, and consumers process its other datasets again too (datafix-2).
+A resend that arrives before the damage is found and its loss accepted is a duplicate of an acked batch, and shares its fate.
 
 ## Tests
 

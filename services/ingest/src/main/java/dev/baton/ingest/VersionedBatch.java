@@ -91,21 +91,46 @@ final class VersionedBatch {
               acks.add(stored.ack());
             }
           }
-          return acks.isEmpty()
+          Set<String> lostHashes = findLostHashes(attempt, candidates);
+          return acks.isEmpty() && lostHashes.isEmpty()
               ? attempt.appendBatch(createBatch(createWholePart(deletions.size())))
-              : appendParts(attempt, missingHashes, acks);
+              : appendParts(attempt, missingHashes, lostHashes, acks);
         });
+  }
+
+  /**
+   * Returns the datasets whose undeleted events the replicas have lost, and consumers have read.
+   */
+  private Set<String> findLostHashes(MappedAppender.Attempt attempt, List<Part> candidates) {
+    Set<String> lostHashes = new HashSet<>();
+    for (Part part : candidates) {
+      if (attempt.isBatchLost(computeId(part))) {
+        Set<String> hashes = new HashSet<>(part.datasetHashes());
+        deletions.stream()
+            .filter(deletion -> deletion.version() > part.version())
+            .forEach(deletion -> hashes.remove(deletion.datasetHash()));
+        lostHashes.addAll(hashes);
+      }
+    }
+    return lostHashes;
   }
 
   /** All parts share their owner, so the latest position there covers the new ones. */
   private CompletableFuture<MappedAppender.Ack> appendParts(
-      MappedAppender.Attempt attempt, Set<String> hashes, List<MappedAppender.Ack> earlierAcks) {
+      MappedAppender.Attempt attempt,
+      Set<String> hashes,
+      Set<String> lostHashes,
+      List<MappedAppender.Ack> earlierAcks) {
     // This may be the log's thread, which must not encode a block.
     return Futures.collectAll(
             splitIntoParts(deletions.size()).stream()
                 .filter(part -> hashes.containsAll(part.datasetHashes()))
                 .map(part ->
                     CompletableFuture.supplyAsync(() -> createBatch(part))
+                        .thenApply(created ->
+                            lostHashes.containsAll(part.datasetHashes())
+                                ? created.markReplacement()
+                                : created)
                         .thenCompose(attempt::appendBatch))
                 .toList())
         .thenApply(acks ->

@@ -2,6 +2,7 @@ package dev.baton.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.metadata.MetadataStore;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -77,6 +78,19 @@ class ResendTest extends IngestNodeFixture {
     IntStream.range(wholeCount, partCount).forEach(log.lostIndexes::add);
     deleteDataset("b");
     assertThat(sendDatasetsTwice()).isEqualTo("ab");
+  }
+
+  @Test
+  void lostRequestIsNewToConsumersOnlyInItsDeletedDataset() {
+    sendDatasetsTwice();
+    IntStream.range(0, log.appends.size()).forEach(log.gapIndexes::add);
+    deleteDataset("a");
+
+    assertThat(sendDatasetsTwice()).isEqualTo("abc");
+    assertThat(log.appends.stream().map(ScriptedLog.Append::batch).filter(Batch::isReplacement))
+        .flatMap(TestBatches::readEvents)
+        .map(event -> event.required("dataset").asText())
+        .containsExactlyInAnyOrder("b", "c");
   }
 
   @ParameterizedTest

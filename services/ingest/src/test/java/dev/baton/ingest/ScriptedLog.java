@@ -24,6 +24,9 @@ public final class ScriptedLog implements FencedLog {
   /** The indexes in {@link #appends} whose batches an abandonment has erased. */
   public final Set<Integer> lostIndexes = ConcurrentHashMap.newKeySet();
 
+  /** The indexes in {@link #appends} whose batches are in a gap of the replicas. */
+  public final Set<Integer> gapIndexes = ConcurrentHashMap.newKeySet();
+
   public volatile Function<Batch, CompletableFuture<Position>> outcome =
       _ -> CompletableFuture.completedFuture(new Position(2, 7));
 
@@ -45,7 +48,10 @@ public final class ScriptedLog implements FencedLog {
             .filter(index -> !lostIndexes.contains(index))
             .filter(index -> appends.get(index).partition() == partition)
             .filter(index -> appends.get(index).batch().id().equals(id))
-            .mapToObj(index -> new Lookup(new Position(2, 7), 0, index + 1))
+            .mapToObj(index ->
+                gapIndexes.contains(index)
+                    ? new Lookup(null, 0, 0, true)
+                    : new Lookup(new Position(2, 7), 0, index + 1))
             .findFirst()
             .orElse(new Lookup(null, 0)));
   }

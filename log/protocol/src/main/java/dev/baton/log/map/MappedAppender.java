@@ -100,6 +100,11 @@ public final class MappedAppender {
                   .orElseGet(() -> appendToOwner(batch)));
     }
 
+    /** Returns whether a lookup has found {@code id} in a gap of the replicas. */
+    public boolean isBatchLost(BatchId id) {
+      return lostIds.contains(id);
+    }
+
     /** Looks for the batch {@code id} in every partition that may have it. */
     public CompletableFuture<Optional<StoredBatch>> findBatch(int environmentId, BatchId id) {
       return findInAny(
