@@ -6,6 +6,8 @@ public enum Feature {
 
   DISK_IDENTITY(2),
   BOOT_ID(3),
+  /** Every log server keeps its positions in shared memory, so their absence is suspicious. */
+  ACKED_POSITIONS(4),
   KAFKA_CHECKPOINTS(2),
   /** Ingest nodes delete a trial segment without trimming the Kafka log that it shares. */
   KAFKA_TRIALS(3),

@@ -50,7 +50,7 @@ public final class RebootDetector implements AckedPositions {
     isRecorded = stored.equals(Optional.of(bootId));
     Optional<LongBuffer> previous =
         isRecorded ? positionFile.mapExisting(file.path()) : Optional.empty();
-    if (previous.isEmpty()) {
+    if (previous.isEmpty() && features.isEnabled(Feature.ACKED_POSITIONS)) {
       revokeBoot("the previous process has left no " + positionFile.path());
     }
     positions = previous.orElseGet(this::createPositions);
