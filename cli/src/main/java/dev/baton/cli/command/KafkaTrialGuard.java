@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.ConflictException;
 import dev.baton.common.Feature;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 
 /**
@@ -18,7 +19,8 @@ final class KafkaTrialGuard {
     JsonNode upgrade = readPath.apply("/admin/upgrade");
     // Level 1 has no trial.
     if (upgrade.path("feature_level").asInt() != Feature.KAFKA_TRIALS.level() - 1
-        || !listNames(readPath.apply("/admin/log-clusters"), "engine", "kafka").contains(target)) {
+        || !listNames(readPath.apply("/admin/log-clusters"), "engine", "kafka")
+            .contains(target.toLowerCase(Locale.ROOT))) {
       return;
     }
     List<String> controllers = listNames(readPath.apply("/admin/nodes"), "role", "controller");

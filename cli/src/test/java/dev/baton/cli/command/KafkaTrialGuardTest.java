@@ -14,7 +14,7 @@ class KafkaTrialGuardTest {
   @ParameterizedTest
   @CsvSource({
     "2, 2, ingest-0, green, true",
-    "2, 4, controller-1, green, true",
+    "2, 4, controller-1, Green, true",
     "2, 4, ingest-0, green, false",
     "2, 2, controller-1, blue, false",
     "1, 2, controller-1, green, false",
