@@ -121,7 +121,7 @@ public final class ClusterAbandonment {
     List<String> destinations = listDestinations(name, snapshot);
     SegmentProbe probe = createProbe(name, isLossAccepted ? fenceRetryMs : 0);
     List<PartitionDamage> damages =
-        inspectPartitions(name, snapshot, probe, destinations.contains(name));
+        inspectPartitions(name, snapshot, probe, destinations.contains(name), stoppedNames);
     LossReport report =
         new LossReport(
             name,
@@ -169,7 +169,11 @@ public final class ClusterAbandonment {
   }
 
   private List<PartitionDamage> inspectPartitions(
-      String name, ClusterSnapshot snapshot, SegmentProbe probe, boolean hasQuorum) {
+      String name,
+      ClusterSnapshot snapshot,
+      SegmentProbe probe,
+      boolean hasQuorum,
+      List<String> stoppedNames) {
     boolean keepsRecords = features.isEnabled(Feature.PARTIAL_ABANDONMENT);
     Map<SegmentId, Long> lostOffsets =
         keepsRecords && hasQuorum
@@ -197,11 +201,17 @@ public final class ClusterAbandonment {
     List<ConsumerProgress> consumers =
         Futures.awaitResult(MetadataReads.readValues(metadata, Tables.CONSUMERS));
     ClusterSnapshot latest = snapshots.get();
+    Set<String> stoppedKeys =
+        latest.listNodes(Role.QUERY).stream()
+            .filter(node -> !node.isRunning() && stoppedNames.contains(node.name()))
+            .map(node -> ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, node.name()))
+            .collect(Collectors.toSet());
     return damages.stream()
         .map(damage ->
             damage.withReaderSequences(
                 DamageInspector.collectReaderSequences(
-                    damage.route().partition(), consumers, latest)))
+                    damage.route().partition(), consumers, latest),
+                stoppedKeys))
         .toList();
   }
 

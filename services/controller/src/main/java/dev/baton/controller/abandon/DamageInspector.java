@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -90,7 +91,8 @@ record DamageInspector(
                 losses,
                 knowledge,
                 null,
-                Map.of()));
+                Map.of(),
+                Set.of()));
   }
 
   /** Returns, by consumer key, what each has applied if it reports that, or else committed. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param knowledge by lost segment, and then by the name of a live ingest node
  * @param intact what is left of a lost writer's last records
  * @param readerSequences by consumer key: what it has applied if it reports that, or else committed
+ * @param stoppedReaderKeys replicas that the operator has given up, with what they had committed
  */
 record PartitionDamage(
     Route route,
@@ -38,7 +39,8 @@ record PartitionDamage(
     Map<SegmentId, List<LostRange>> losses,
     Map<SegmentId, Map<String, SegmentKnowledge>> knowledge,
     @Nullable IntactPrefix intact,
-    Map<String, Long> readerSequences) {
+    Map<String, Long> readerSequences,
+    Set<String> stoppedReaderKeys) {
   /**
    * More events than a writer acks in an hour, so that no sequence is used twice. After a crash of
    * all nodes, only the consumers' last commits are known.
@@ -49,7 +51,8 @@ record PartitionDamage(
   record RetainedEvents(String nodeName, long firstSequence) {}
 
   PartitionDamage withIntactPrefix(@Nullable IntactPrefix prefix) {
-    return new PartitionDamage(route, isSystem, losses, knowledge, prefix, readerSequences);
+    return new PartitionDamage(
+        route, isSystem, losses, knowledge, prefix, readerSequences, stoppedReaderKeys);
   }
 
   /** Returns the damage with the copies that were recorded after the inspection. */
@@ -60,11 +63,12 @@ record PartitionDamage(
                 .map(segment ->
                     segment.withCopy(latest.findSegment(segment.id()).orElse(segment).copy()))
                 .toList());
-    return new PartitionDamage(updated, isSystem, losses, knowledge, intact, readerSequences);
+    return new PartitionDamage(
+        updated, isSystem, losses, knowledge, intact, readerSequences, stoppedReaderKeys);
   }
 
-  PartitionDamage withReaderSequences(Map<String, Long> sequences) {
-    return new PartitionDamage(route, isSystem, losses, knowledge, intact, sequences);
+  PartitionDamage withReaderSequences(Map<String, Long> sequences, Set<String> stoppedKeys) {
+    return new PartitionDamage(route, isSystem, losses, knowledge, intact, sequences, stoppedKeys);
   }
 
   Set<SegmentId> lostIds() {
@@ -226,6 +230,7 @@ record PartitionDamage(
     String replicaPrefix = ConsumerProgress.formatKey(ConsumerProgress.Kind.REPLICA, "");
     return readerSequences.entrySet().stream()
         .filter(reader -> isSystem || reader.getKey().startsWith(replicaPrefix))
+        .filter(reader -> !stoppedReaderKeys.contains(reader.getKey()))
         .mapToLong(Map.Entry::getValue)
         .max()
         .orElse(0);

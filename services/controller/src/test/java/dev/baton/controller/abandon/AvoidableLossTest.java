@@ -11,6 +11,7 @@ import dev.baton.controller.FakeCluster;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.LostRecordsException;
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
 import dev.baton.log.format.RecordState;
@@ -207,6 +208,25 @@ class AvoidableLossTest {
         .hasMessageEndingWith("--assume-stopped " + nodeName);
     abandonBlue(true, nodeName);
     assertThat(commands).hasSize(1);
+  }
+
+  @Test
+  void commitOfAReplicaThatIsGivenUpKeepsNoBatchId() {
+    ConsumerProgress progress =
+        new ConsumerProgress(
+            ConsumerProgress.Kind.REPLICA,
+            "query-2",
+            Map.of(0, new PartitionProgress(FakeCluster.createCheckpoint(1, 40), List.of())));
+    cluster.putEntry(Tables.CONSUMERS, progress.key(), progress);
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+    cluster.setSilence("query-2", 60_000);
+    assertThat(abandonBlue(false).partitions().getFirst().survivingSequence()).isEqualTo(40);
+
+    abandonBlue(true, "query-2");
+
+    assertThat(commands.getFirst().lostRanges())
+        .containsExactly(new SequenceRange(0, Long.MAX_VALUE));
   }
 
   @Test
