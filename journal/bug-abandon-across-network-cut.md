@@ -19,4 +19,7 @@ It has a test in `AbandonmentTest` that is expected to fail.
 - **K2**, if the operator wrongly states that the writer has stopped. Only the writer could prevent that, by not acking while it hears no controller and no standby. It cannot tell that from their failure, in which ingest is promised to continue.
 
 The writer's side of the cut is in the same state whether the other side has crashed or has abandoned it, so it acks in both cases or in neither. The other side gets the same refusal or silence from a dead writer and a hidden one, so the command proceeds in both cases or in neither.
-A fix must therefore give up either ingest without controllers, or `abandon` for a writer that never returns. Leases from the standbys only move the question to a standby behind the same cut.
+A fix must therefore give up either ingest without controllers, or `abandon` for a writer that never returns.
+
+We tried the first: the log's confirmations no longer extended the lease, so a writer had to reach the controllers every 5 s. K2's test then passed, and `HandoffTest.appendsAndReadsCrossMarkerWhileControllersAreDown` failed.
+Every outage of the controllers would stop all ingest, to guard against one false statement by an operator, so we reverted it. Leases from the standbys only move the question to a standby behind the same cut, which the operator would name too.

@@ -12,3 +12,10 @@ A stopped query node cannot offer its IDs, nor a flush that it had not published
 **Cost.** Two more fsyncs per flush, in parallel with its writing, and 17 bytes per batch for 16 minutes. A failed write is only logged. A replica that is copied from its peer does not get these files.
 
 **Tests.** `AbandonmentTest.resendOfASurvivingBatchIsRecognizedAfterAllNodesHaveRestarted` and `BatchIdFilesTest`. Their expected failures had no replica that flushed, so both gained that step.
+
+## Why the rest has no fix
+
+A resend arrives while the only disk that may have its batch is out of reach. In one run that disk has the batch and returns; in another it never does. The writer sees the same in both. Dropping the resend loses an acked batch in the second run,
+and storing it gives a duplicate in the first. Waiting is what the command does until `--assume-stopped` ends it. Discarding the returning disk's events would avoid the duplicate, but destroy the only copy of those that nobody resent.
+
+This does not cover a partition whose two replicas both got new disks within 16 minutes. A copy could carry the IDs, which we did not build.

@@ -11,5 +11,6 @@ The cursor cannot simply omit such a batch: a job that stops within a read compu
 
 **What remains.** A restarted consumer, or another job node, lacks the IDs. Each commit would have to store all IDs that no replica has flushed, about 20 MB five times a second at the fleet's rate.
 Or readers would wait for the replicas' flushes, which delays every alert by up to a minute and stops it with the replicas. We built neither.
+There is no third way: after a crash of all, the consumer's own storage is the only record that it processed the batch. So either that storage names the batch, or the consumer must not have got it before a replica stored it.
 
 **Tests.** `AbandonmentTest.consumerDoesNotGetTheResendOfALostBatchThatItHasRead` and `consumerThatRewindsBeforeALostBatchGetsItsResend`. The case with a restart is expected to fail.

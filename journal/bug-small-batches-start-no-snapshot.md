@@ -11,4 +11,7 @@ It was recorded with the [early snapshot](evacuation.md). The log is trimmed onl
 **Test.** `DeduplicationTest.burstOfSmallBatchesCanBeTrimmed`.
 
 **What remains.** The records after the last snapshot still cannot be trimmed from a full log; `logThatFillsBetweenTwoSnapshotsCanBeTrimmed` is expected to fail. Nothing is lost, and more disk space or a fallback ends the wait.
-A fix needs a reserve for snapshots in each engine, and was not tried.
+It takes a disk that holds less than 18 s of ingest, whereas the sizing rule asks for 60 s.
+
+A reserve for records without batches, as the system partition has, failed on paper and was not built. Heartbeats and the headers of repeated takeovers would use up the space that the jobs need for their commits, which would
+block trimming altogether. And a takeover that succeeds on a full cluster would hide it from the evacuation. A fix needs a distinct error from both engines, and a writer that then appends exactly one snapshot.
