@@ -8,6 +8,9 @@ activation, so no verdict covered the events in between. Sums, which the finder 
 **Fix.** Such a trigger also counts the range that starts at its activation in a bucket of its own, and its next evaluation judges that. The ordinary buckets cannot
 answer it, because one may be as long as the range. Firing on the last partial window was rejected: it may have one second of events, which is opsfix-3 again.
 
+A model reviewing the first version found that it missed formulas such as `$in - $out`, and edits that lengthen the window. Both now get that bucket too; the events between the last evaluation
+and such an edit may still get no verdict.
+
 **Cost.** One more bucket for one range, from feature level 4. The alert may fire and resolve in one evaluation.
 
 **Test.** `PartialWindowTest.burstBeforeTheFirstScheduledWholeWindowIsEvaluated`.

@@ -31,16 +31,17 @@ The limits of 32 for each channel and of one day are gone. The first fix still d
 beyond 32 MiB, and it exempted both from the promise. The promise has its released wording again.
 
 - **Refusals.** A refused URL or password is retried for as long as the rule has the recipient. Strict order alone would fail a webhook that answers 404 to every resolution: it
-  would never get another alert. So after 5 minutes the next notification is tried, and the refused one is final only if the webhook accepts that and refuses it again. A webhook that
-  is repaired between those requests gets the two in reverse order, and the later one once more. Other 3xx and 4xx stay final: the recipient has the
+  would never get another alert. So after 5 minutes the starts of later incidents are tried in turn, and the refused one is final only if the webhook accepts one and refuses it again. A webhook that
+  is repaired between those requests gets the later incident early, and then once more. The first version tried just the next notification. A model reviewing it showed that two refused ones
+  in a row blocked the channel for ever, and that a resolution could overtake its own start. Other 3xx and 4xx stay final: the recipient has the
   notification, and some answer 302 or 409 to a request that they have processed.
-- **A full outbox.** From 24 MiB the fold applies no further transition, and their seconds stay due. A burst, a catch-up or a recipient's outage of up to an hour
-  thus loses nothing.
+- **A full outbox.** From 24 MiB the fold applies no further transition of the rules that fill it, and their seconds stay due. A burst, a catch-up or a recipient's outage of up to an hour
+  thus loses nothing. The first version stopped the whole environment. The same review showed that one dead or slow recipient then delayed every rule, and that full windows skipped evaluations.
 - **What remains.** Finite memory cannot hold an unbounded outage. Waiting without a timeout was rejected: windows are finite too, so it would end in skipped evaluations, and
-  one dead recipient would then cost all others their alerts. After an hour without progress, the outbox drops superseded notifications first. So it does if edits add 8 MiB during
+  one dead recipient would then cost all others their alerts. After an hour without progress, the outbox drops superseded notifications first. So it does if a waiting rule's window is nearly full, if edits and other rules add 8 MiB during
   the wait, or if the job nodes lack memory. Every drop is counted in the rule's warnings.
 
-**Cost:** a dead recipient keeps up to 32 MiB, and is tried every 30 s, until it is removed. If it fills 24 MiB within its first hour, its environment's alerts wait for the rest of that hour.
+**Cost:** a dead recipient keeps up to 32 MiB, and is tried every 30 s, until it is removed. If it fills 24 MiB within its first hour, its rules' other recipients wait for the rest of that hour; a slow one delays them for as long as it lags.
 **Tests:** `RecipientOutageTest`; `StateLimitsTest` for the order of drops (written after the fix); `KnownAlertIssuesTest` for the rest.
 
 ## K22: A late request fired a resolved alert at Alertmanager

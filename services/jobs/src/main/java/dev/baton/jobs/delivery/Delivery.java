@@ -16,6 +16,10 @@ final class Delivery {
 
   long nextAttemptMs;
   int attemptCount;
+
+  /** How many later notifications were tried because this one was refused. */
+  int probeCount;
+
   boolean isFinished;
   boolean isDropped;
 

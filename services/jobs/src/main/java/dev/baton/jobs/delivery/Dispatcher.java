@@ -136,31 +136,31 @@ public final class Dispatcher {
     loop.onCompletion(
         sender
             .sendNotification(delivery.notification)
-            .exceptionallyComposeAsync(
-                failure -> checkRefusal(state, delivery.notification, failure), loop),
+            .exceptionallyComposeAsync(failure -> checkRefusal(state, delivery, failure), loop),
         _ -> finishAttempt(state, queue, delivery, startMs, null),
         failure -> finishAttempt(state, queue, delivery, startMs, failure));
   }
 
   /**
    * A webhook may refuse one notification, such as a resolution that it does not know, with the
-   * status of a wrong URL or password. That is final only if it accepts the channel's next one and
-   * then refuses this one again. The next one stays in the outbox, so it is also the last to
-   * arrive.
+   * status of a wrong URL or password. That is final only if it accepts the start of a later
+   * incident and then refuses this one again. No resolution is sent early, because one that
+   * precedes its start would leave the alert open. The later notification stays in the outbox.
    */
   private CompletableFuture<Void> checkRefusal(
-      JobState state, Notification notification, Throwable failure) {
-    Optional<Notification> successor =
+      JobState state, Delivery delivery, Throwable failure) {
+    Notification notification = delivery.notification;
+    List<Notification> candidates =
         Futures.unwrapCause(failure) instanceof ConflictException
                 && notification.recipient().type() == Recipient.Protocol.WEBHOOK
                 && state.getNowSecond() - notification.second() > MAX_REFUSAL_SECONDS
-            ? state.rules().outbox().findSuccessor(notification)
-            : Optional.empty();
-    if (successor.isEmpty()) {
+            ? state.rules().outbox().listLaterFirings(notification)
+            : List.of();
+    if (candidates.isEmpty()) {
       return CompletableFuture.failedFuture(failure);
     }
     return sender
-        .sendNotification(successor.get())
+        .sendNotification(candidates.get(delivery.probeCount++ % candidates.size()))
         .handle((_, nextFailure) -> nextFailure == null)
         .thenComposeAsync(
             isAccepted ->

@@ -69,6 +69,11 @@ public record AlertPolicy(
       return false;
     }
 
+    /** Returns whether a partial window may give no verdict on a burst. */
+    default boolean needsFirstWindow() {
+      return false;
+    }
+
     /** Returns whether the alert may change its state although {@code window} lacks events. */
     default boolean isDecided(PartialAggregate window, String groupKey, boolean isFiring) {
       return !isFiring;

@@ -72,6 +72,11 @@ final class TriggerCondition implements AlertPolicy.Condition {
   }
 
   @Override
+  public boolean needsFirstWindow() {
+    return needsWholeWindow() || (formula != null && !trigger.disabled());
+  }
+
+  @Override
   public boolean hasValue(PartialAggregate window, String groupKey) {
     @Nullable Number[] operands = readOperands(window, groupKey, false);
     return computeValue(index -> operands[index]).isPresent();
@@ -82,6 +87,10 @@ final class TriggerCondition implements AlertPolicy.Condition {
     if (trigger.disabled()
         || formula == null
         || IntStream.range(0, calculations.size()).noneMatch(this::isSum)) {
+      return false;
+    }
+    // A formula that divides by its sums has no value without them.
+    if (computeValue(index -> isSum(index) ? 0 : Math.PI + index).isEmpty()) {
       return false;
     }
     Interval bounds =

@@ -127,11 +127,10 @@ final class AlertState {
   }
 
   /** Ranges that a {@code frequency} leaves gaps between do not cover every event anyway. */
-  void startFirstWindow(Measurement measurement, long activeSecond) {
-    if (policy.condition().needsWholeWindow()
-        && policy.frequencySeconds() <= policy.rangeSeconds()) {
+  void startFirstWindow(AlertPolicy next, Measurement measurement, long startSecond) {
+    if (next.condition().needsFirstWindow() && next.frequencySeconds() <= next.rangeSeconds()) {
       firstWindow = new Window(measurement, 1, 1, new byte[0]);
-      firstEndSecond = activeSecond + policy.rangeSeconds();
+      firstEndSecond = startSecond + next.rangeSeconds();
     }
   }
 

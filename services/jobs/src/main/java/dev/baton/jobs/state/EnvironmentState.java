@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -228,10 +229,11 @@ final class EnvironmentState {
   }
 
   /** Returns an evaluator for each rule that is due up to {@code coveredSecond}. */
-  List<RuleEvaluator> createEvaluators(int stateVersion, long coveredSecond, long nowSecond) {
+  List<RuleEvaluator> createEvaluators(
+      Predicate<RuleState> isWaiting, int stateVersion, long coveredSecond, long nowSecond) {
     List<RuleEvaluator> evaluators = new ArrayList<>();
     for (RuleState rule : rules.values()) {
-      if (rule.getDueSecond() <= coveredSecond) {
+      if (rule.getDueSecond() <= coveredSecond && !isWaiting.test(rule)) {
         evaluators.add(new RuleEvaluator(rule, stateVersion, coveredSecond, nowSecond));
       }
     }

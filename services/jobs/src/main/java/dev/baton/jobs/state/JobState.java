@@ -39,7 +39,7 @@ public final class JobState {
    * An immutable copy of the state. Version 1 has none of the nullable fields.
    *
    * @param lossTimeMs when the state last continued after lost records, or restarted empty
-   * @param lostGroups the groups that fired then, of the rules that the state does not have yet
+   * @param lostGroups the groups that fired then, for the rules whose counts have yet to start
    * @param deliverySeconds by environment name, when its backlog of notifications last advanced
    */
   public record Snapshot(
@@ -230,7 +230,7 @@ public final class JobState {
         : Optional.of(
             rule.getStatus(
                 getCoveredHorizon(environmentId),
-                rules.awaitsDeliveries(environment.name()),
+                rules.awaitsDeliveries(rule),
                 version,
                 getNowSecond()));
   }
@@ -248,10 +248,14 @@ public final class JobState {
     changedIds.clear();
     Map<Integer, List<RuleEvaluator>> evaluatorsById = new LinkedHashMap<>();
     for (int id : queue.listDueEnvironments(isOwner, progress::getCoveredSecond)) {
-      if (!isBusy.test(id) && !rules.awaitsDeliveries(getEnvironment(id).name())) {
+      if (!isBusy.test(id)) {
         List<RuleEvaluator> evaluators =
             getEnvironment(id)
-                .createEvaluators(version, getCoveredHorizon(id).timeMs() / 1000, getNowSecond());
+                .createEvaluators(
+                    rules::awaitsDeliveries,
+                    version,
+                    getCoveredHorizon(id).timeMs() / 1000,
+                    getNowSecond());
         if (evaluators.isEmpty()) {
           scheduleEnvironment(id);
         } else {
@@ -289,7 +293,7 @@ public final class JobState {
     }
     tick.commits().forEach(progress::applyCommit);
     if (timeMs / EVALUATION_INTERVAL_MS != previousTimeMs / EVALUATION_INTERVAL_MS) {
-      rules.applyPendingEdits(this::hasDeferredEvents, getNowSecond());
+      rules.applyPendingEdits(this::hasDeferredEvents, lossTimeMs, getNowSecond());
       rules.activateRules(this::getCoveredHorizon, getNowSecond());
       if (!isUpgraded()) {
         evaluateAllRules();

@@ -6,6 +6,7 @@ import dev.baton.jobs.rule.Recipient;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The notifications whose delivery is not yet logged, in order within each channel. */
 public final class Outbox {
@@ -28,6 +30,12 @@ public final class Outbox {
   /** From this size, evaluations may wait. The rest is for the resolutions that edits cause. */
   private static final long FULL_ENVIRONMENT_BYTES = 24 << 20;
 
+  /** From this size, even a rule without undelivered notifications may wait. */
+  private static final long CRITICAL_ENVIRONMENT_BYTES = 30 << 20;
+
+  /** While some rules hold this much, only those wait. */
+  private static final long LARGE_RULE_BYTES = 1 << 20;
+
   /** One environment's notifications, oldest first. */
   private static final class Backlog {
     final SequencedMap<Long, Entry> entriesByNumber = new LinkedHashMap<>();
@@ -38,6 +46,8 @@ public final class Outbox {
     /** A cache, which each change clears. */
     final Map<String, Long> oldestSecondsByRuleId = new TreeMap<>();
 
+    final Map<String, Long> byteCountsByRuleId = new HashMap<>();
+    int largeRuleCount;
     long byteCount;
     long version;
 
@@ -46,6 +56,14 @@ public final class Outbox {
 
     Backlog(long nowSecond) {
       progressSecond = nowSecond;
+    }
+
+    boolean isFullFor(String ruleId) {
+      long ruleBytes = byteCountsByRuleId.getOrDefault(ruleId, 0L);
+      return byteCount >= FULL_ENVIRONMENT_BYTES
+          && (largeRuleCount > 0
+              ? ruleBytes >= LARGE_RULE_BYTES
+              : ruleBytes > 0 || byteCount >= CRITICAL_ENVIRONMENT_BYTES);
     }
   }
 
@@ -95,9 +113,10 @@ public final class Outbox {
         (name, backlog) -> backlog.progressSecond = seconds.getOrDefault(name, nowSecond));
   }
 
-  Optional<FullBacklog> findFullBacklog(String environment) {
+  /** Returns the backlog of {@code environment} if it has no space for the rule {@code ruleId}. */
+  Optional<FullBacklog> findFullBacklog(String environment, String ruleId) {
     return Optional.ofNullable(backlogsByEnvironment.get(environment))
-        .filter(backlog -> backlog.byteCount >= FULL_ENVIRONMENT_BYTES)
+        .filter(backlog -> backlog.isFullFor(ruleId))
         .map(backlog ->
             new FullBacklog(
                 backlog.entriesByNumber.sequencedValues().getFirst().notification(),
@@ -142,7 +161,7 @@ public final class Outbox {
               ++changeCount, getChannel(notification), notification.id(), notification, backlog);
       backlog.version = changeCount;
       backlog.entriesByNumber.put(entry.number(), entry);
-      addBytes(backlog, estimateBytes(notification));
+      addBytes(entry, estimateBytes(notification));
       Deque<Entry> queue = channels.computeIfAbsent(entry.channel(), _ -> new ArrayDeque<>());
       if (hasTypedChannels && !queue.isEmpty()) {
         queue.getLast().backlog().supersededNumbers.add(queue.getLast().number());
@@ -226,14 +245,15 @@ public final class Outbox {
     return queue != null && !queue.getLast().id().equals(notification.id());
   }
 
-  /** Returns the notification that follows {@code notification}, if that is next in its channel. */
-  public Optional<Notification> findSuccessor(Notification notification) {
-    return isNext(notification)
-        ? requireNonNull(channels.get(getChannel(notification))).stream()
-            .filter(entry -> !entry.id().equals(notification.id()))
-            .map(Entry::notification)
-            .findFirst()
-        : Optional.empty();
+  /** Returns the starts of the later incidents in the channel of {@code notification}. */
+  public List<Notification> listLaterFirings(Notification notification) {
+    return Stream.ofNullable(channels.get(getChannel(notification)))
+        .flatMap(Deque::stream)
+        .map(Entry::notification)
+        .filter(later ->
+            later.status() == Notification.Status.FIRING
+                && later.incident().startSecond() > notification.incident().startSecond())
+        .toList();
   }
 
   /** Returns whether {@code notification} is the oldest of its channel. */
@@ -271,7 +291,13 @@ public final class Outbox {
     return environments().stream().map(this::listNotifications).flatMap(List::stream).toList();
   }
 
-  private void addBytes(Backlog backlog, long addedBytes) {
+  private void addBytes(Entry entry, long addedBytes) {
+    Backlog backlog = entry.backlog();
+    String ruleId = entry.notification().incident().source().ruleId();
+    long ruleBytes = backlog.byteCountsByRuleId.merge(ruleId, addedBytes, Long::sum);
+    backlog.byteCountsByRuleId.remove(ruleId, 0L);
+    backlog.largeRuleCount +=
+        Boolean.compare(ruleBytes >= LARGE_RULE_BYTES, ruleBytes - addedBytes >= LARGE_RULE_BYTES);
     backlog.byteCount += addedBytes;
     backlog.oldestSecondsByRuleId.clear();
     byteCount += addedBytes;
@@ -280,7 +306,7 @@ public final class Outbox {
   private void removeEntry(Entry entry) {
     entry.backlog().entriesByNumber.remove(entry.number());
     entry.backlog().supersededNumbers.remove(entry.number());
-    addBytes(entry.backlog(), -estimateBytes(entry.notification()));
+    addBytes(entry, -estimateBytes(entry.notification()));
     entry.backlog().version = ++changeCount;
     if (entry.backlog().entriesByNumber.isEmpty()) {
       backlogsByEnvironment.remove(entry.notification().incident().source().environment());

@@ -222,7 +222,13 @@ final class RuleMigration {
     if (!keepsCounts
         || next.spec().disabled()
         || policy.rangeSeconds() != predecessor.policy().rangeSeconds()) {
+      boolean isPartial =
+          predecessor.firstWindow() != null
+              || policy.rangeSeconds() > predecessor.policy().rangeSeconds();
       predecessor.discardFirstWindow();
+      if (keepsHistory && keepsCounts && current.isActive() && isPartial) {
+        predecessor.startFirstWindow(policy, current.measurement(), nowSecond);
+      }
     }
     if (keepsHistory) {
       predecessor.replaceRecipients(policy.recipients(), nowSecond, next.revision());

@@ -40,7 +40,7 @@ public final class RuleSet {
   /** Exceeds the delay after which a resolution is repeated. */
   private static final int RECENT_DELETION_SECONDS = 600;
 
-  /** For how long one recipient that fails may delay the evaluations of its environment. */
+  /** For how long one recipient that fails may delay the evaluations of rules. */
   private static final int MAX_STALLED_SECONDS = 3_600;
 
   /** The same for a recipient that its rule no longer has. */
@@ -183,19 +183,21 @@ public final class RuleSet {
   }
 
   /**
-   * Returns whether the evaluations of an environment wait for space in the outbox. Without a
-   * timeout, one dead recipient would suppress the alerts of all others.
+   * Returns whether the evaluations of {@code rule} wait for space in the outbox. Without a
+   * timeout, or until its window overflows, one dead recipient would suppress the alerts of the
+   * others.
    */
-  boolean awaitsDeliveries(String environmentName) {
+  boolean awaitsDeliveries(RuleState rule) {
     return stateVersion >= 4
         && outbox
-            .findFullBacklog(environmentName)
+            .findFullBacklog(rule.environmentName(), rule.rule().id())
             .filter(backlog ->
                 backlog.stalledSeconds()
                     < (hasRecipient(backlog.oldest())
                         ? MAX_STALLED_SECONDS
                         : MAX_REMOVED_STALLED_SECONDS))
-            .isPresent();
+            .isPresent()
+        && rule.alerts().stream().noneMatch(alert -> alert.window().isNearlyFull());
   }
 
   /** Returns the number of the latest measurement. */
@@ -246,7 +248,8 @@ public final class RuleSet {
   }
 
   /** {@code hasDeferredEvents} gets the ID of an environment. */
-  void applyPendingEdits(IntPredicate hasDeferredEvents, long nowSecond) {
+  void applyPendingEdits(
+      IntPredicate hasDeferredEvents, @Nullable Long lossTimeMs, long nowSecond) {
     for (int id : List.copyOf(editedIds)) {
       EnvironmentState environment = environments.get(id);
       if (environment == null || !environment.hasPendingEdit()) {
@@ -254,6 +257,11 @@ public final class RuleSet {
       } else if (environment.applyPendingEdits(
           hasDeferredEvents.test(id), () -> ++version, stateVersion, nowSecond)) {
         updatePlan(id);
+        if (lossTimeMs != null) {
+          for (RuleGroup group : environment.groups()) {
+            recordLostState(group, lossTimeMs, nowSecond);
+          }
+        }
       }
     }
   }
@@ -303,6 +311,7 @@ public final class RuleSet {
    * whose condition still holds begins again, with another ID, so that hides none.
    */
   void resolveLostIncidents(List<Incident> incidents, long lossSecond, long nowSecond) {
+    lostGroupsByRuleId.clear();
     List<Incident> lost =
         incidents.stream()
             .filter(incident ->
@@ -312,7 +321,9 @@ public final class RuleSet {
       Optional<RuleState> rule = findRule(incident.source());
       if (rule.isPresent()) {
         index.updateRule(rule.get(), nowSecond, state -> state.skipPast(incident));
-      } else if (incident.source().group() != null) {
+      }
+      // An edit among the lost records may yet restart the counts of an existing rule.
+      if (incident.source().group() != null) {
         addLostGroup(incident.source());
       }
       outbox.addNotifications(
@@ -343,11 +354,13 @@ public final class RuleSet {
       if (rule == null || rule.isActive()) {
         continue;
       }
+      List<Incident.Source> sources = lostGroupsByRuleId.remove(saved.id());
       if (rule.gapSecond() == null && rule.rule().revision() <= lossTimeMs) {
         index.updateRule(rule, nowSecond, _ -> rule.recordGap(lossTimeMs / 1000));
+        if (sources != null) {
+          sources.forEach(rule::addKnownGroup);
+        }
       }
-      Optional.ofNullable(lostGroupsByRuleId.remove(saved.id()))
-          .ifPresent(sources -> sources.forEach(rule::addKnownGroup));
     }
   }
 
@@ -367,10 +380,7 @@ public final class RuleSet {
           nowSecond,
           _ ->
               rule.applyEvaluation(
-                  evaluation,
-                  () -> awaitsDeliveries(rule.environmentName()),
-                  stateVersion,
-                  nowSecond));
+                  evaluation, () -> awaitsDeliveries(rule), stateVersion, nowSecond));
     }
   }
 

@@ -333,7 +333,7 @@ final class RuleState {
     if (!isActive() && covered.ruleSetVersion() >= measurementNumber) {
       activeSecond = nowSecond;
       if (stateVersion >= 4) {
-        alerts.forEach(alert -> alert.startFirstWindow(measurement, nowSecond));
+        alerts.forEach(alert -> alert.startFirstWindow(alert.policy(), measurement, nowSecond));
       }
     }
   }

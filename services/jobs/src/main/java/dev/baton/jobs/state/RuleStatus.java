@@ -1,6 +1,8 @@
 package dev.baton.jobs.state;
 
+import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.SloSpec;
 import dev.baton.scan.Warning;
 import dev.baton.transport.rpc.RpcMethod;
 import java.util.List;
@@ -98,7 +100,20 @@ public record RuleStatus(
   public RuleStatus withStoredRule(Rule stored) {
     return stored.revision() <= rule.revision()
         ? this
-        : new RuleStatus(stored, false, eventCount, goodCount, budgetRemaining, triggered, detail);
+        : new RuleStatus(
+            stored, false, eventCount, goodCount, budgetRemaining, mapTriggered(stored), detail);
+  }
+
+  /** An edit may reorder burn alerts. One whose settings change is shown as not triggered. */
+  private List<Boolean> mapTriggered(Rule stored) {
+    if (!(rule.spec() instanceof SloSpec)) {
+      return triggered;
+    }
+    List<String> conditions = rule.listAlerts().stream().map(AlertPolicy::description).toList();
+    return stored.listAlerts().stream()
+        .map(alert -> conditions.indexOf(alert.description()))
+        .map(index -> index >= 0 && isTriggered(index))
+        .toList();
   }
 
   public RuleStatus withoutDetail() {

@@ -72,18 +72,20 @@ final class Window {
     if (!isInLastBucket || measurement.hasSketch()) {
       discardBefore(getRangeStart(minEndSecond));
     }
-    OptionalLong excessSecond =
-        buckets.findExcessBucket(
-            MAX_BUCKET_COUNT,
-            measurement.hasSketch()
-                ? (long) MAX_FULL_SKETCH_COUNT * measurement.estimateSketchBytes()
-                : Long.MAX_VALUE);
+    OptionalLong excessSecond = buckets.findExcessBucket(MAX_BUCKET_COUNT, computeMaxBytes());
     if (excessSecond.isEmpty()) {
       return excessSecond;
     }
     long retainedSecond = excessSecond.getAsLong() + bucketSeconds;
     discardBefore(retainedSecond);
     return OptionalLong.of(retainedSecond + rangeSeconds - 1);
+  }
+
+  /** Returns whether its buckets take three quarters of its memory. */
+  synchronized boolean isNearlyFull() {
+    return buckets
+        .findExcessBucket(MAX_BUCKET_COUNT / 4 * 3, computeMaxBytes() / 4 * 3)
+        .isPresent();
   }
 
   /** Frees the buckets that no range with an end from {@code minEndSecond} includes. */
@@ -148,6 +150,12 @@ final class Window {
     }
     aggregates.forEach(aggregate -> aggregate.listParts().forEach(sum::mergeAggregate));
     return sum;
+  }
+
+  private long computeMaxBytes() {
+    return measurement.hasSketch()
+        ? (long) MAX_FULL_SKETCH_COUNT * measurement.estimateSketchBytes()
+        : Long.MAX_VALUE;
   }
 
   private void discardBefore(long second) {

@@ -201,6 +201,29 @@ class GapRecoveryTest {
   }
 
   @Test
+  void olderStateReportsAGapAfterALaterEditRestartsTheCounts() {
+    cluster.putRule("edited", TriggerSpec.class, TestRules.formatCountTrigger(">", 0, 60));
+    simulation.advanceTime(10_000);
+    cluster.assignPartition(0, "job-3");
+    cluster.nodesWithoutLog.add("job-1");
+    simulation.advanceTime(30_000);
+    cluster.alignRevisionWithClock();
+    cluster.putRule(
+        "edited",
+        TriggerSpec.class,
+        TestRules.formatTrigger("\"breakdowns\": [\"status\"]", ">", 0));
+    simulation.advanceTime(10_000);
+    cluster.abandonPartition(SimulatedJobCluster.SYSTEM_PARTITION);
+    cluster.restartNode("job-2");
+    cluster.restartNode("job-3");
+    cluster.nodesWithoutLog.clear();
+    simulation.advanceTime(60_000);
+
+    assertThat(cluster.readStatus("job-1", "edited").orElseThrow().detail().gapSecond())
+        .isNotNull();
+  }
+
+  @Test
   void silentGroupFiresAnewAfterEveryStateIsLost() {
     cluster.putRule(
         "silence",

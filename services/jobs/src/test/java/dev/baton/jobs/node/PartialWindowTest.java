@@ -184,4 +184,31 @@ class PartialWindowTest extends SingleRuleFixture {
     sendTraffic(20);
     assertThat(listNotifications()).containsExactly(FIRING);
   }
+
+  @ParameterizedTest
+  @CsvSource({"SUM, $a - $count, false", "AVG, $a, true"})
+  void firstWindowOfAFormulaOrALongerRangeIsEvaluated(
+      String op, String expression, boolean isEdit) {
+    String trigger =
+        formatTrigger(
+                """
+                "time_range": 100, "formulas": [{"name": "f", "expression": "%s"}],
+                "calculations": [{"op": "%s", "column": "status", "name": "a"}, {"op": "COUNT", "name": "count"}]\
+                """
+                    .formatted(expression, op),
+                ">",
+                100)
+            .replace("\"frequency\": 1", "\"frequency\": 100");
+    if (isEdit) {
+      putTrigger(trigger.replace(": 100,", ": 5,"));
+      simulation.advanceTime(20_000);
+    }
+    simulation.advanceTime(120_000 - cluster.readWallClockMs() % 100_000);
+    putTrigger(trigger);
+    cluster.waitUntilActive("rule");
+    sendTraffic(5);
+    simulation.advanceTime(300_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
 }

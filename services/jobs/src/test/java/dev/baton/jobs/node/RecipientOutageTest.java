@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.common.ConflictException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
+import dev.baton.jobs.TestEvents;
+import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.Notification;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +112,62 @@ class RecipientOutageTest extends SingleRuleFixture {
     assertThat(listNotifications()).hasSize(60 * LARGE_INCIDENT_GROUP_COUNT);
     assertThat(problem).contains("recipients accept");
     assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void fullOutboxDelaysNoOtherRule() {
+    failRequests(new UnavailableException("status 503"));
+    causeLargeIncidents(30);
+    cluster.putRule("other", TriggerSpec.class, formatCountTrigger(">", 0, 1));
+    cluster.waitUntilActive("other");
+    cluster.recipientReply =
+        sent ->
+            sent.incident().source().ruleId().equals("other")
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new UnavailableException("status 503"));
+    sendTraffic(1);
+    simulation.advanceTime(10_000);
+
+    assertThat(cluster.listNotifications("other")).containsExactly(FIRING, RESOLVED);
+  }
+
+  @Test
+  void waitForDeliveriesSkipsNoEvaluation() {
+    failRequests(new UnavailableException("status 503"));
+    causeLargeIncidents(30);
+    sendTraffic(300, IntStream.range(0, 900).mapToObj(TestEvents.Request::ofStatus).toList());
+
+    assertThat(listWarningCodes()).doesNotContain("evaluations_skipped");
+  }
+
+  @Test
+  void refusalOfWholeIncidentsBlocksNoLaterOne() {
+    Set<Long> refusedSeconds = new HashSet<>();
+    List<Notification.Status> accepted = new ArrayList<>();
+    cluster.recipientReply =
+        sent -> {
+          if (refusedSeconds.size() < 2) {
+            refusedSeconds.add(sent.incident().startSecond());
+          }
+          if (refusedSeconds.contains(sent.incident().startSecond())) {
+            return CompletableFuture.failedFuture(new ConflictException("status 410"));
+          }
+          accepted.add(sent.status());
+          return CompletableFuture.completedFuture(null);
+        };
+    causeIncidents(3);
+    simulation.advanceTime(500_000);
+
+    assertThat(accepted).endsWith(FIRING, RESOLVED).containsOnlyOnce(RESOLVED);
+  }
+
+  @Test
+  void resolutionIsNeverSentBeforeItsStartIsAccepted() {
+    failRequests(new ConflictException("status 401"));
+    causeIncidents(2);
+    simulation.advanceTime(400_000);
+
+    assertThat(cluster.received).extracting(Notification::status).containsOnly(FIRING);
   }
 
   @Test

@@ -155,4 +155,22 @@ class SilenceTest extends SingleRuleFixture {
     sendTraffic(20, List.of(first));
     assertThat(listNotifications()).containsExactly(FIRING);
   }
+
+  @Test
+  void ratioOfTwoSumsRemembersNoGroups() {
+    putTrigger(
+        formatTrigger(
+            """
+            "time_range": 1, "breakdowns": ["status"], "formulas": [{"name": "f", "expression": "$a / $b"}],
+            "calculations": [{"op": "SUM", "column": "status", "name": "a"}, {"op": "SUM", "column": "status", "name": "b"}]\
+            """,
+            ">",
+            2));
+    cluster.waitUntilActive("rule");
+    for (int start = 0; start < 6_000; start += 500) {
+      sendTraffic(2, IntStream.range(start, start + 500).mapToObj(Request::ofStatus).toList());
+    }
+
+    assertThat(readStatus().detail().problem()).isNull();
+  }
 }
