@@ -71,6 +71,14 @@ leaves the links partly idle. A silent node is replaced after 2 s, where 0.8 s c
 BookKeeper matches a reply to any read of the same entry, so each status read now has its own entry
 ID. Tests: `FullLinkTest.smallEnvironmentsKeepTheBound*`, `CopyLagLimiterTest`.
 
+## The window hid a weak link
+
+A model that reviewed the fix predicted this, and the simulation confirmed it. With one node's link
+at 60% of what its writers need, the forwarders kept its appends below 0.7 s. No standby took over,
+and 194 to 511 of 3,000 batches were refused in four seeds. A node whose link has been weak for 2 s
+now reports its appends as late. Test: `FullLinkTest.weakLinkOfOneNodeRefusesNoBatchOfTheOthers`.
+A link that carries over three quarters of the other zones' rate still counts as full.
+
 ## Open
 
 - K52: with two undersized log clusters the pings are prompt, so nothing here applies. The queue

@@ -41,6 +41,12 @@ final class FullLinkDetector {
   /** The same if a remedy would move the load to another full link. */
   private static final double MIN_RATE_RATIO_AMONG_FULL_LINKS = 0.3;
 
+  /** By then the other zones have reported their queues, and catch-up reads have yielded. */
+  private static final long MIN_WEAK_DURATION_MS = 2_000;
+
+  /** Enough for a takeover, unless the standby defers it for lack of CPU or of bandwidth. */
+  private static final long WEAK_LINK_AGE_MS = 2 * FailoverTimeouts.DEFAULT.stallMs();
+
   private static final long DEMOTION_HOLD_MS = 2_000;
   private static final long POLL_INTERVAL_MS = 500;
   private static final long LOG_INTERVAL_MS = 10_000;
@@ -74,6 +80,8 @@ final class FullLinkDetector {
   private long demotionDeferredUntilMs = Long.MIN_VALUE;
   private volatile long peakBytesPerSecond;
   private long fullUntilMs = Long.MIN_VALUE;
+  private long weakSinceMs;
+  private long weakUntilMs = Long.MIN_VALUE;
   private volatile long peerFullMs = Long.MIN_VALUE;
   private volatile long queuedUntilMs = Long.MIN_VALUE;
 
@@ -121,9 +129,16 @@ final class FullLinkDetector {
         && loop.monotonicMs() - load.lastConfirmationMs < FailoverTimeouts.DEFAULT.slowMs();
   }
 
-  /** Returns the age of the oldest append of {@code writer}, or 0 while load explains it. */
+  /**
+   * Returns the age of the oldest append of {@code writer}, or 0 while load explains it. Behind a
+   * weak link the age is raised, because the batches then wait in the windows of their forwarders.
+   */
   long measureUnexplainedAgeMs(PartitionWriter writer) {
     long ageMs = writer.measureAppendAgeMs();
+    long nowMs = loop.monotonicMs();
+    if (nowMs < weakUntilMs && nowMs - weakSinceMs >= MIN_WEAK_DURATION_MS) {
+      return Math.max(ageMs, WEAK_LINK_AGE_MS);
+    }
     return ageMs < FailoverTimeouts.DEFAULT.maxStallMs()
             && isLinkFull(writer.segment().logCluster())
         ? 0
@@ -194,6 +209,10 @@ final class FullLinkDetector {
     if (peakBytesPerSecond
         < usualBytesPerSecond
             * (isAnotherLinkFull ? MIN_RATE_RATIO_AMONG_FULL_LINKS : MIN_RATE_RATIO)) {
+      if (!wasPeerLinkFull()) {
+        weakSinceMs = nowMs < weakUntilMs ? weakSinceMs : nowMs;
+        weakUntilMs = nowMs + HOLD_MS;
+      }
       return;
     }
     for (Map.Entry<String, ClusterLoad> entry : loadsByCluster.entrySet()) {

@@ -145,6 +145,39 @@ class FullLinkTest {
     assertThat(measureLongestHoldMs(List.of("ingest-0", "ingest-2"))).isLessThanOrEqualTo(5_000);
   }
 
+  @Test
+  void weakLinkOfOneNodeRefusesNoBatchOfTheOthers() {
+    startSteadyLoad(100);
+    limitLinks(
+        (source, target) -> source.equals("ingest-1") && !target.equals(source),
+        0.6 * LOG_BYTES_PER_MS / 3);
+
+    assertEveryBatchIsAcked(List.of("ingest-0", "ingest-2"));
+  }
+
+  @Test
+  void weakLinkBetweenTwoNodesRefusesNoBatch() {
+    startSteadyLoad(100);
+    limitLinks(
+        (source, target) -> source.equals("ingest-0") && target.equals("ingest-1"),
+        0.7 * LOG_BYTES_PER_MS / 27);
+
+    assertEveryBatchIsAcked(cluster.ingestNames());
+  }
+
+  private void assertEveryBatchIsAcked(List<String> entryNodes) {
+    long startMs = simulation.nowMs();
+    sendBatches(entryNodes, STEADY_INTERVAL_MS, 30_000);
+    simulation.advanceTime(5_000);
+
+    assertThat(
+            workload.history().submissions().stream()
+                .filter(batch -> batch.firstSentMs >= startMs && !batch.isAcked())
+                .count())
+        .as("refused batches")
+        .isZero();
+  }
+
   /** Continues the surge, and probes each partition once a second from its own environment. */
   private long measureLongestHoldMs(List<String> entryNodes) {
     List<History.Submission> probes = new ArrayList<>();
