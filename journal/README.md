@@ -230,8 +230,8 @@ code of its time, so some names in it no longer exist.
 - [tenants-3: one environment filled a partition's deduplication window](bug-one-environment-fills-window.md)
 - [K30, K31, logfix-2: waits whose only alternative is a loss](bug-partitions-wait-for-nodes.md)
 - [record-3: One cut link made a query node fail queries on Kafka](bug-reader-cut-from-kafka.md)
-- [datafix-1: the resend of a batch in a gap was acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
-- [admin-1: a restore dropped a query node that was added later, and a size limit erased the history](bug-restore-ignores-added-node.md)
+- [datafix-1, audit-1: the resend of a batch in a gap was acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
+- [admin-1, admin-4: a restore dropped a query node that was added later, and a size limit erased the history](bug-restore-ignores-added-node.md)
 - [senders-4: Rules differed from the manual at boundaries](bug-rule-boundary-cases.md)
 - [K45, K53, K54, K58: Time bounds that were not repeated or not changed](bug-slow-machine.md)
 - [O9: A healthy ingest node failed `/readyz` after another zone's fault](bug-unready-during-election.md)
@@ -251,3 +251,5 @@ code of its time, so some names in it no longer exist.
 - [runbook-1: a query node with an old topology erased history while an added node was absent](bug-stale-topology-erases-history.md)
 - [Two rare seeds: a needless takeover, and a late one](bug-stall-and-pause-evidence.md)
 - [senders-3: One wrong clock and an outage of the job nodes caused false alerts](bug-wrong-clock-misplaces-backlog.md)
+- [runbook-2: The status was silent while no job node evaluated the rules](bug-healthy-without-job-node.md)
+- [K60: A review of the fixes of three intermittent failures](review-of-intermittent-failures.md)

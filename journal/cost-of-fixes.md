@@ -9,5 +9,7 @@ bin/baton bench --workload fleet --rate 100000 --duration 30 --no-switch
 | Candidate | Its CPU per event, µs | d2bc3f6c in the same series | Ratio of the medians |
 | --- | --- | --- | --- |
 | 286bedd8 | 40.0, 39.5, 40.2 | 45.2, 39.0, 38.5 | 1.03 |
+| 66d97335 | 40.6, 41.8, 39.8 | 39.1, 35.6, 36.2 | 1.12 |
 
-The difference lies within the range of d2bc3f6c's own runs. The peak rate was not measured. Each bug's file has what its fix costs in availability.
+The first difference lies within the range of d2bc3f6c's own runs; the second does not. By the medians, query nodes take 1.9 µs more, controllers 1.1,
+ingest nodes 0.9, log servers 0.4 and job nodes 0.4. No single fix was measured. The peak rate was not measured. Each bug's file has what its fix costs in availability.
