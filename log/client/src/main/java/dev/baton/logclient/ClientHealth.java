@@ -109,7 +109,7 @@ final class ClientHealth {
     lastSampleMs = nowMs;
     long roundTripMs = transport.pingZones();
     long waitMs = batchWaitMs.getAsLong();
-    latencyMs = Math.max(Math.max(roundTripMs, waitMs), timers.getLatenessMs());
+    latencyMs = Math.max(Math.max(roundTripMs, waitMs), timers.computeMeanWaitMs());
     if (hasLinkFailed(roundTripMs, waitMs)) {
       linkFaultEndMs = nowMs + RECOVERY_MS;
     }

@@ -1,8 +1,8 @@
 package dev.baton.logclient;
 
 import dev.baton.common.EventLoop;
-import dev.baton.common.Medians;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Measures how long work waits before the loop runs it. A process that runs in short bursts
@@ -10,10 +10,12 @@ import java.util.Arrays;
  */
 final class TimerLatenessMeter {
   private static final long INTERVAL_MS = 100;
+  private static final long WINDOW_MS = 3_000;
+
+  private record Sample(long endMs, long latenessMs) {}
 
   private final EventLoop loop;
-  private final long[] latenessesMs = new long[5];
-  private int nextIndex;
+  private final Deque<Sample> samples = new ArrayDeque<>();
   private boolean isClosed;
 
   TimerLatenessMeter(EventLoop loop) {
@@ -25,17 +27,32 @@ final class TimerLatenessMeter {
     loop.schedule(
         INTERVAL_MS,
         () -> {
-          latenessesMs[nextIndex] = loop.monotonicMs() - dueMs;
-          nextIndex = (nextIndex + 1) % latenessesMs.length;
+          long nowMs = loop.monotonicMs();
+          samples.add(new Sample(nowMs, nowMs - dueMs));
+          samples.removeIf(sample -> sample.endMs() <= nowMs - WINDOW_MS);
           if (!isClosed) {
             scheduleSample();
           }
         });
   }
 
-  /** Returns the median of the latest timers, which a single pause does not raise. */
-  long getLatenessMs() {
-    return Medians.findLower(Arrays.stream(latenessesMs));
+  /**
+   * Returns the mean wait of work that arrives at a random time. The longest pause counts only as
+   * much as the second longest, so a single one adds nothing.
+   */
+  long computeMeanWaitMs() {
+    long[] sortedMs = samples.stream().mapToLong(Sample::latenessMs).sorted().toArray();
+    if (sortedMs.length < 2) {
+      return 0;
+    }
+    sortedMs[sortedMs.length - 1] = sortedMs[sortedMs.length - 2];
+    long weightedSumMs = 0;
+    long durationMs = 0;
+    for (long latenessMs : sortedMs) {
+      weightedSumMs += (INTERVAL_MS + latenessMs) * latenessMs / 2;
+      durationMs += INTERVAL_MS + latenessMs;
+    }
+    return weightedSumMs / Math.max(durationMs, WINDOW_MS);
   }
 
   void close() {

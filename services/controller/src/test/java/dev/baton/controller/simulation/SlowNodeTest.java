@@ -8,7 +8,8 @@ import dev.baton.writer.simulation.SimulatedCluster;
 import dev.baton.writer.simulation.TimeBoundChecker;
 import dev.baton.writer.simulation.Workload;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The demotion of a node that is stopped often, but never long enough for a takeover. */
 class SlowNodeTest {
@@ -16,8 +17,9 @@ class SlowNodeTest {
   private static final int PARTITION_COUNT = 12;
   private static final long WARM_UP_MS = 21_000;
 
-  @Test
-  void nodeThatRunsInShortBurstsLosesItsPartitions() {
+  @ParameterizedTest
+  @CsvSource({"40, 700", "150, 850", "220, 980"})
+  void nodeThatRunsInShortBurstsLosesItsPartitions(long runMs, long periodMs) {
     Simulation.runSeeds(
         10,
         simulation -> {
@@ -36,7 +38,7 @@ class SlowNodeTest {
               new TimeBoundChecker(
                   cluster, workload, name -> !name.equals(SLOW_NODE), () -> "bursts");
 
-          cluster.getNode(SLOW_NODE).process().throttleCpu(40, 700, 11_000);
+          cluster.getNode(SLOW_NODE).process().throttleCpu(runMs, periodMs, 11_000);
           simulation.advanceTime(10_000);
 
           assertThat(cluster.getTable(Tables.DEMOTIONS).getEntry(SLOW_NODE))
