@@ -133,8 +133,9 @@ final class WriterMonitor {
     boolean isStarved =
         evidence.peers().getState(writer) == PeerFailureDetector.State.SUSPECTED
             && (evidence.peers().getRoundTripMs(writer) >= timeouts.slowMs()
-                || evidence.peers().sumRecentDelaysMs(writer)
-                    >= timeouts.saturatedReplyTimeoutMs());
+                || (evidence.loss().hasLossyLink()
+                    && evidence.peers().sumRecentDelaysMs(writer)
+                        >= timeouts.saturatedReplyTimeoutMs()));
     // A lossy link between two zones can stall the log cluster for any writer.
     boolean isDeferred =
         !isStarved

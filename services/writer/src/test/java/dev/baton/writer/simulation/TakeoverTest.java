@@ -270,17 +270,25 @@ class TakeoverTest {
   @Test
   void saturatedWriterThatStallsAndThenStopsIsReplacedWithinTheBound() {
     Scenario.runScript(scenario -> {
-      scenario
-          .cluster
-          .ingestNames()
-          .forEach(node ->
-              scenario.cluster.getNode(node).health().setHeadroom(new Headroom(4, 5, 80, 30)));
-      scenario.simulation.advanceTime(3_000);
+      reportSaturation(scenario);
       scenario.network.cutLink("ingest-0", "blue");
       scenario.network.cutLink("ingest-0", "green");
       scenario.simulation.schedule(2_900, () -> scenario.getProcess("ingest-0").pause(5_000));
       scenario.appendBatch("ingest-1");
       assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(4_000);
+    });
+  }
+
+  @Test
+  void separatePausesOfASaturatedWriterDoNotAddUp() {
+    Scenario.runScript(scenario -> {
+      reportSaturation(scenario);
+      for (long pauseMs : List.of(700L, 1_700L)) {
+        scenario.getProcess("ingest-0").pause(pauseMs);
+        scenario.simulation.advanceTime(pauseMs + 400);
+      }
+      scenario.simulation.advanceTime(2_000);
+      assertThat(scenario.getRoute().segments()).map(Segment::writer).containsOnly("ingest-0");
     });
   }
 
@@ -342,5 +350,12 @@ class TakeoverTest {
       assertThat(results).flatMap(ReadResult::batches).isEmpty();
       assertThat(results.getLast().freshAsOfMs()).isEqualTo(ReadResult.NEVER_FRESH);
     });
+  }
+
+  private static void reportSaturation(Scenario scenario) {
+    for (String node : scenario.cluster.ingestNames()) {
+      scenario.cluster.getNode(node).health().setHeadroom(new Headroom(4, 5, 80, 30));
+    }
+    scenario.simulation.advanceTime(3_000);
   }
 }
