@@ -33,6 +33,7 @@ Each cell is one run. The scripts derive their limit from a short sample, so it 
 | Fourth attempt | Hold 1.0 s | Hold 2.8 s | |
 | While links-1 was being fixed | Hold 1.4 s | Hold 2.8 s | None |
 | 643dc42c, without the fix for weak links | **5.1 s**, 0.9 s | 3.3 s, 3.9 s | None, in three runs |
+| e3a0b307 | 1.5 s | | |
 
 In the run that failed, the host withheld a third of the CPU. The script therefore measured a sixth of
 the demand, and set 21 Mbit/s instead of about 120. The zone's kill held batches for 6.6 s in it.
@@ -94,7 +95,7 @@ A link that carries over three quarters of the other zones' rate still counts as
   Neither was kept: such a limit would also throttle a cluster that is distant but carries the load.
 - Clients that enter at a node with a weak link may get 429 until it is demoted. The latency that it
   reports omits the wait in the window.
-- K48 did not repeat in one run of `BacklogIT`. K51 did not repeat in three zone returns at 80,000
+- K48 did not repeat in one run of `BacklogIT`. K51 did not repeat in five zone returns at 80,000
   events/s, which is below the peak: no query failed at a ready node. K26 and K50 were not run.
 - A link that drops or schedules packets without delaying pings is not recognized. Only `tbf` and
   BookKeeper were run.
