@@ -7,7 +7,9 @@ import dev.baton.transport.PeerFailureDetector;
 import dev.baton.writer.TakeoverPolicy.Classification;
 import dev.baton.writer.TakeoverPolicy.Symptom;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -21,6 +23,10 @@ final class WriterMonitor {
   private final FailoverTimeouts timeouts;
   private final int partition;
   private final LogGrowthProbe logProbe;
+
+  /** The candidates that joined the placement after this node. */
+  private final Map<String, Long> joinTimesMs = new HashMap<>();
+
   private List<String> candidates = List.of();
   private Ownership ownership = Ownership.UNKNOWN;
   private Classification classification = Classification.WORKING;
@@ -66,8 +72,15 @@ final class WriterMonitor {
     if (getOwnIndex() < 0) {
       resetEvidence();
       inSyncSinceMs = OptionalLong.empty();
-    } else if (inSyncSinceMs.isPresent() && !newCandidates.equals(candidates)) {
-      inSyncSinceMs = OptionalLong.of(readClockMs());
+      joinTimesMs.clear();
+    } else if (!newCandidates.equals(candidates)) {
+      if (inSyncSinceMs.isPresent()) {
+        inSyncSinceMs = OptionalLong.of(readClockMs());
+      }
+      joinTimesMs.keySet().retainAll(newCandidates);
+      newCandidates.stream()
+          .filter(node -> !candidates.contains(node))
+          .forEach(node -> joinTimesMs.put(node, readClockMs()));
     }
     candidates = newCandidates;
   }
@@ -227,7 +240,7 @@ final class WriterMonitor {
             .filter(node -> !node.equals(ownership.writer()))
             .sorted(Comparator.comparing(node -> host.getZone(node).equals(writerZone)))
             .takeWhile(node -> !node.equals(host.nodeName()))
-            .filter(node -> !isDemoted(node))
+            .filter(node -> !isDemoted(node) && !hasJoinedDuringSilence(node))
             .map(evidence.peers()::getState)
             .toList();
     return TakeoverPolicy.isTakeoverDue(
@@ -235,6 +248,13 @@ final class WriterMonitor {
         classification.symptom(),
         earlierStandbys,
         Math.min(measureDurationMs(failedSinceMs), evidence.metadata().measureReachableMs()));
+  }
+
+  /** Such a standby has never heard the writer, and needs seconds to find the failure itself. */
+  private boolean hasJoinedDuringSilence(String standby) {
+    long silenceMs = evidence.peers().measureReplyDelayMs(ownership.writer());
+    return joinTimesMs.getOrDefault(standby, Long.MIN_VALUE)
+        >= readClockMs() - silenceMs - timeouts.slowMs();
   }
 
   /** A node that lost the partition must first show that its appends are prompt again. */

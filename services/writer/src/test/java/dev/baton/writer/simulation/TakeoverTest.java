@@ -293,6 +293,21 @@ class TakeoverTest {
   }
 
   @Test
+  void standbyDoesNotWaitForOneThatJoinedAfterTheWriterFroze() {
+    Scenario.runScript(scenario -> {
+      scenario.cluster.setWriters(Scenario.PARTITION, List.of("ingest-0", "ingest-2"));
+      scenario.simulation.advanceTime(3_000);
+      scenario.getProcess("ingest-0").pause(10_000);
+      scenario.sendBatch("ingest-2", 100);
+      scenario.simulation.advanceTime(600);
+
+      scenario.cluster.setWriters(Scenario.PARTITION, scenario.cluster.ingestNames());
+
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(1_600);
+    });
+  }
+
+  @Test
   void standbyDoesNotWaitForOneInTheWritersZone() {
     Scenario.runScript(scenario -> {
       scenario.cluster.putEntry(
