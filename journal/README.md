@@ -249,7 +249,8 @@ code of its time, so some names in it no longer exist.
 - [Ingest nodes passed `/readyz` before they could ack](bug-ready-before-writers.md)
 - [Three leads on restarts of job nodes and loads of the console](bug-restart-and-load-leads-of-rules.md)
 - [runbook-1: a query node with an old topology erased history while an added node was absent](bug-stale-topology-erases-history.md)
-- [Two rare seeds: a needless takeover, and a late one](bug-stall-and-pause-evidence.md)
+- [Rare seeds: needless takeovers, and a late one](bug-stall-and-pause-evidence.md)
 - [senders-3: One wrong clock and an outage of the job nodes caused false alerts](bug-wrong-clock-misplaces-backlog.md)
 - [runbook-2: The status was silent while no job node evaluated the rules](bug-healthy-without-job-node.md)
 - [K60: A review of the fixes of three intermittent failures](review-of-intermittent-failures.md)
+- [A standby that joined after the fault delayed the takeover](bug-new-standby-delays-takeover.md)
