@@ -9,7 +9,7 @@ activation, so no verdict covered the events in between. Sums, which the finder 
 answer it, because one may be as long as the range. Firing on the last partial window was rejected: it may have one second of events, which is opsfix-3 again.
 
 A model reviewing the first version found that it missed formulas such as `$in - $out`, and edits that lengthen the window. Both now get that bucket too; the events between the last evaluation
-and such an edit may still get no verdict.
+and such an edit may still get no verdict. It also found that the first second is partial, which fired a formula on a low count, so formulas and sums start with the next second.
 
 **Cost.** One more bucket for one range, from feature level 4. The alert may fire and resolve in one evaluation.
 

@@ -74,6 +74,11 @@ public record AlertPolicy(
       return false;
     }
 
+    /** Returns whether a shorter window of steady traffic may have another value. */
+    default boolean dependsOnDuration() {
+      return true;
+    }
+
     /** Returns whether the alert may change its state although {@code window} lacks events. */
     default boolean isDecided(PartialAggregate window, String groupKey, boolean isFiring) {
       return !isFiring;

@@ -77,6 +77,11 @@ final class TriggerCondition implements AlertPolicy.Condition {
   }
 
   @Override
+  public boolean dependsOnDuration() {
+    return formula != null || isAdditive(0);
+  }
+
+  @Override
   public boolean hasValue(PartialAggregate window, String groupKey) {
     @Nullable Number[] operands = readOperands(window, groupKey, false);
     return computeValue(index -> operands[index]).isPresent();

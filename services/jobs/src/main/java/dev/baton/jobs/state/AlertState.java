@@ -130,7 +130,9 @@ final class AlertState {
   void startFirstWindow(AlertPolicy next, Measurement measurement, long startSecond) {
     if (next.condition().needsFirstWindow() && next.frequencySeconds() <= next.rangeSeconds()) {
       firstWindow = new Window(measurement, 1, 1, new byte[0]);
-      firstEndSecond = startSecond + next.rangeSeconds();
+      // The earlier events of startSecond are missing.
+      firstEndSecond =
+          startSecond + next.rangeSeconds() + (next.condition().dependsOnDuration() ? 1 : 0);
     }
   }
 

@@ -211,4 +211,27 @@ class PartialWindowTest extends SingleRuleFixture {
 
     assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 8})
+  void firstWindowHasOnlyWholeSeconds(int tenthCount) {
+    String trigger =
+        formatTrigger(
+            """
+            "time_range": 5, "calculations": [{"op": "COUNT", "name": "n"}], "formulas": [{"name": "f", "expression": "$n / 10"}]\
+            """,
+            "<",
+            4.85);
+    for (int tenth = 0; tenth < 400; tenth++) {
+      if (tenth == 50) {
+        putTrigger(trigger);
+      } else if (tenth == 200 + tenthCount) {
+        putTrigger(trigger.replace(": 5,", ": 10,").replace("4.85", "9.85"));
+      }
+      cluster.sendEvents(0, 1, 200);
+      simulation.advanceTime(100);
+    }
+
+    assertThat(listNotifications()).isEmpty();
+  }
 }
