@@ -254,3 +254,4 @@ code of its time, so some names in it no longer exist.
 - [runbook-2: The status was silent while no job node evaluated the rules](bug-healthy-without-job-node.md)
 - [K60: A review of the fixes of three intermittent failures](review-of-intermittent-failures.md)
 - [A standby that joined after the fault delayed the takeover](bug-new-standby-delays-takeover.md)
+- [A restore soon after `abandon` started the log below the replicas' sequences](bug-restore-starts-below-abandonment.md)
