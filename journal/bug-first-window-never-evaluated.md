@@ -11,6 +11,8 @@ answer it, because one may be as long as the range. Firing on the last partial w
 A model reviewing the first version found that it missed formulas such as `$in - $out`, and edits that lengthen the window. Both now get that bucket too; the events between the last evaluation
 and such an edit may still get no verdict. It also found that the first second is partial, which fired a formula on a low count, so formulas and sums start with the next second.
 
+**rulecheck-1** is that false alert, which a model testing fixes of rules showed on a cluster: 29 of 40 new or lengthened formula triggers fired on steady traffic, and 0 of 20 after the fix (022c0e64).
+
 **Cost.** One more bucket for one range, from feature level 4. The alert may fire and resolve in one evaluation.
 
 **Test.** `PartialWindowTest.burstBeforeTheFirstScheduledWholeWindowIsEvaluated`.

@@ -6,4 +6,4 @@
 
 **Fix.** The status has a warning then. It is no problem, because a cluster without rules may run without job nodes, and the controller does not read the rules.
 
-**Test.** `ClusterStatusTest.namesTheLackOfAJobNode`.
+**Test.** `ClusterStatusTest.namesTheLackOfAJobNode`. The status is still healthy if rules exist, so `ruleWithoutAJobNodeIsAProblem` is expected to fail.

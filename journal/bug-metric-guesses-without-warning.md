@@ -18,3 +18,6 @@ Tests in `MetricHistoryTest`: `onlyALargeFallIsARestart` and `sumOfALevelNamesAS
 interval separates slower from ended, so `LastValues` keeps three times and omits a series after three missed exports and a minute. Shards send the earlier times as further
 samples, which an older coordinator discards, so no format changes; their replies for levels are up to three times as large. Late and ended remain indistinguishable,
 so `stale_series` now appears from the first missed export. `sumOfALevelOmitsASeriesThatHasEnded` and `pointWithoutAValueEndsItsSeries` failed before.
+
+**rulecheck-3** (open), found by a model testing fixes of rules: an `exists` filter on the gauge drops the point with `NO_RECORDED_VALUE`, so the ended series counts until it is stale
+(105 instead of 5, without a warning). No fix was tried. `pointWithoutAValueEndsItsSeriesDespiteAnExistsFilter` is expected to fail.

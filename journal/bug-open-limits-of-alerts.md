@@ -44,6 +44,10 @@ beyond 32 MiB, and it exempted both from the promise. The promise has its releas
 **Cost:** a dead recipient keeps up to 32 MiB, and is tried every 30 s, until it is removed. If it fills 24 MiB within its first hour, its rules' other recipients wait for the rest of that hour; a slow one delays them for as long as it lags.
 **Tests:** `RecipientOutageTest`; `StateLimitsTest` for the order of drops (written after the fix); `KnownAlertIssuesTest` for the rest.
 
+**rulecheck-2** (open), found by a model testing fixes of rules, is that cost: beside four webhooks that answered 503, a healthy one had no alert after 45 s.
+`RuleSet.awaitsDeliveries` stops the evaluations of the whole rule. Dropping the failing recipient's superseded notifications instead would trade their loss against this delay, and was not tried.
+`KnownAlertIssuesTest.deadRecipientDelaysNoOtherRecipientOfItsRule` is expected to fail.
+
 ## K22: A late request fired a resolved alert at Alertmanager
 
 A resolution now waits for a minute after a `firing` request that timed out, and stays in the outbox until it is repeated, so the next coordinator repeats it too.

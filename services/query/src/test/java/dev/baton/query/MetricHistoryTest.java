@@ -239,6 +239,18 @@ final class MetricHistoryTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "rulecheck-3", message = "expected: \"100\".*but was: \"190\"")
+  void pointWithoutAValueEndsItsSeriesDespiteAnExistsFilter() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "new"), 10, 10, 1);
+    sendRisingPoints(gauge.withField("pod", "old"), 10, 10, 2);
+    sendPoint(gauge.withField("pod", "old"), 60);
+    String filter = "'filters': [{'column': 'm', 'op': 'exists'}],";
+
+    assertThat(summarizeAnswer(runQuery("SUM", HOUR, filter)).value()).isEqualTo("100");
+  }
+
+  @Test
   void severalWritersOfOneSeriesAreReported() {
     List<Integer> steps = List.of(10, 30, 20, 40);
     for (int index = 0; index < 40; index++) {

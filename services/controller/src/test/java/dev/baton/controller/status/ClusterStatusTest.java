@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.ClusterSnapshot;
@@ -14,6 +16,7 @@ import dev.baton.log.Position;
 import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
 import dev.baton.log.segment.HealthCheck;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
 import dev.baton.metadata.registry.LogCluster;
@@ -74,6 +77,29 @@ class ClusterStatusTest {
     cluster.nodes.remove("job-1");
 
     assertThat(getStatus().warnings()).singleElement(STRING).contains("no job node");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "runbook-2", message = "problems with a rule and no job node")
+  void ruleWithoutAJobNodeIsAProblem() {
+    // This module does not depend on the jobs' RuleGroup, so the entry is written as JSON.
+    String ruleGroup =
+        """
+        {"environment_id": 1, "environment_name": "shop", "partitions": [0, 1], "index": 0,
+         "revision": 1, "rules": [{"id": "0000000000000000", "revision": 1, "dataset": "api",
+           "spec": {"trigger": {"name": "errors", "query": {"time_range": 60}, "frequency": 60,
+             "threshold": {"op": ">", "value": 0}, "disabled": false, "recipients": []}}}]}
+        """;
+    cluster.putEntry(
+        new Table<>("rule-groups", JsonNode.class, 1024),
+        "1-0",
+        Json.parse(ruleGroup.getBytes(UTF_8), JsonNode.class));
+    assertThat(getStatus().problems()).isEmpty();
+    cluster.nodes.remove("job-1");
+
+    assertThat(getStatus().problems())
+        .as("problems with a rule and no job node")
+        .anyMatch(problem -> problem.contains("job node"));
   }
 
   @Test
