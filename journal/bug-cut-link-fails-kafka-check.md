@@ -11,3 +11,5 @@ only the third broker answered it. On real processes that failed the check in tw
 failure stayed visible for 8 s, which was enough to pause a switch.
 
 **Test.** The end of `SlowBrokerTest`.
+
+**Open (netcheck-2).** A model testing network fixes saw one timed-out admin call fail `reachability` in two of three cuts of one link. `KafkaHealthTest` shows it as an expected failure.

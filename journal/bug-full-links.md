@@ -99,3 +99,6 @@ A link that carries over three quarters of the other zones' rate still counts as
   events/s, which is below the peak: no query failed at a ready node. K26 and K50 were not run.
 - A link that drops or schedules packets without delaying pings is not recognized. Only `tbf` and
   BookKeeper were run.
+- netcheck-1, found by a model testing network fixes: a surge on links with a queue of 5 ms caused
+  evacuations, takeovers or demotions in three of three runs. Only ingest nodes report a full link, so
+  a query node is demoted even while they do. `DemotionManagerTest` shows that part as an expected failure.
