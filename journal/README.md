@@ -255,3 +255,4 @@ code of its time, so some names in it no longer exist.
 - [K60: A review of the fixes of three intermittent failures](review-of-intermittent-failures.md)
 - [A standby that joined after the fault delayed the takeover](bug-new-standby-delays-takeover.md)
 - [A restore soon after `abandon` started the log below the replicas' sequences](bug-restore-starts-below-abandonment.md)
+- [`ControllerDamageTest` failed in about one run of ten](bug-unpadded-controller-log-in-test.md)

@@ -121,8 +121,9 @@ class ControllerDamageTest {
     ensemble.stopServer(0);
     ensemble.stopServer(1);
     Path log = listFiles(1, "log.").getLast();
-    byte[] content = Files.readAllBytes(log);
     int end = LogScan.scanFile(log).validBytes();
+    // ZooKeeper servers in one process share a padding buffer, so a log may lack its zeros.
+    byte[] content = Arrays.copyOf(Files.readAllBytes(log), end + 4096);
     ByteBuffer.wrap(content).putLong(end, 7).putInt(end + 8, 40).put(end + 52, (byte) 'B');
     Files.write(log, content);
 
