@@ -21,9 +21,9 @@ also replaced a real attribute named `resource.NAME` (storefix-3), which now win
 | Delta | By the point's time | Its identity is irrelevant. |
 | Counter or histogram | By its start time | A new start time is a new series anyway. Until then, only resources with equal start times are merged. |
 | Gauge or up-down counter | By the point's time, and for a day with `meta.added.FIELD` | A series ID is a sum of hashes, so the scan subtracts those fields, and ends the former series at the time of the change. A series that really lacks them continues with its next point. |
-| Counter without a start time | By the point's time | It does not, once: the first new point is a baseline, with `first_point_omitted`. The merged series has no valid baseline to offer. |
+| Counter without a start time | As a gauge | Shards report the former ID, and the coordinator joins the two series (`FormerSeriesIds`). At first it did not, and missed one interval. If the former series mixed several resources, which is the old bug, it has no valid baseline to offer, and each new series starts with `first_point_omitted`. |
 
 An ID that ignores the fields unless two points collide would have needed both IDs in the scan's reply, and a guess at what a collision is.
 
 **Tests.** `MetricAttributesTest.keepsTheOuterValuesThatAnAttributeHides`, `seriesOfAnUpgradedClusterChangesOnlyWhereQueriesCanFollow`, `resourcesOfAnUpgradedClusterStayDistinct` and `hiddenValueReplacesNoAttributeOfItsNewName`;
-`MetricHistoryTest.levelCountsOnceWhenIngestAddsHiddenValuesToIt`.
+`MetricHistoryTest.levelCountsOnceWhenIngestAddsHiddenValuesToIt`, `counterWithoutAStartTimeContinuesWhenIngestAddsHiddenValuesToIt` (60 instead of 70 before) and `countersThatWereOneSeriesTakeNoBaselineFromIt`.

@@ -19,5 +19,6 @@ interval separates slower from ended, so `LastValues` keeps three times and omit
 samples, which an older coordinator discards, so no format changes; their replies for levels are up to three times as large. Late and ended remain indistinguishable,
 so `stale_series` now appears from the first missed export. `sumOfALevelOmitsASeriesThatHasEnded` and `pointWithoutAValueEndsItsSeries` failed before.
 
-**rulecheck-3** (open), found by a model testing fixes of rules: an `exists` filter on the gauge drops the point with `NO_RECORDED_VALUE`, so the ended series counts until it is stale
-(105 instead of 5, without a warning). No fix was tried. `pointWithoutAValueEndsItsSeriesDespiteAnExistsFilter` is expected to fail.
+**Late series (K20, open).** The omission makes `SUM` too low, with `stale_series`, if a series is only late. No fix is possible: while a Collector holds back one host's points, the stored events equal
+those of a host that was deleted, and the two right answers differ. `sumOfALevelKeepsASeriesWhosePointsAreDelayed`, an expected failure, and `sumOfALevelOmitsASeriesThatHasEnded` have such histories.
+A longer timeout only moves the error to every replaced pod, which is the more frequent case. The answer is right again once the points arrive. A slow clock could be told apart by arrival times, which events do not store.

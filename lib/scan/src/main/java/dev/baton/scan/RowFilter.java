@@ -60,15 +60,29 @@ public final class RowFilter {
   private final List<Condition> conditions;
   private final boolean isDisjunction;
 
-  private RowFilter(DatasetFilter dataset, List<Filter> filters, FilterCombination combination) {
+  private RowFilter(DatasetFilter dataset, List<Condition> conditions, boolean isDisjunction) {
     this.dataset = dataset;
-    this.conditions = filters.stream().map(Condition::ofFilter).toList();
-    this.isDisjunction = combination == FilterCombination.OR && filters.size() > 1;
+    this.conditions = conditions;
+    this.isDisjunction = isDisjunction;
   }
 
   public static RowFilter compile(
       DatasetFilter dataset, List<Filter> filters, FilterCombination combination) {
-    return new RowFilter(dataset, filters, combination);
+    return new RowFilter(
+        dataset,
+        filters.stream().map(Condition::ofFilter).toList(),
+        combination == FilterCombination.OR && filters.size() > 1);
+  }
+
+  /** Returns the filter in which every condition on a field that {@code isIgnored} holds. */
+  public RowFilter ignoreFields(Predicate<String> isIgnored) {
+    List<Condition> remaining =
+        conditions.stream()
+            .filter(condition -> !isIgnored.test(new String(condition.field(), UTF_8)))
+            .toList();
+    return remaining.size() == conditions.size()
+        ? this
+        : new RowFilter(dataset, isDisjunction ? List.of() : remaining, false);
   }
 
   /** Returns false only if the names and statistics of {@code block} exclude a match. */

@@ -82,7 +82,9 @@ class MetricAttributesTest extends IngestNodeFixture {
     "sum, true, 999, 90000, false, false",
     "sum, true, 1600, 1700, true, false",
     "sum, true, 0, 1599, false, false",
-    "sum, true, 0, 1600, true, false",
+    "sum, true, 0, 1600, true, true",
+    "sum, true, 1700, 1700, true, true",
+    "sum, true, 0, 90000, true, false",
     "histogram, false, 999, 90000, false, false"
   })
   void seriesOfAnUpgradedClusterChangesOnlyWhereQueriesCanFollow(

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class MetricHistoryTest {
   private static final TestMetric COUNTER =
       TestMetric.createOld("m", "sum").withField("metric.monotonic", true);
+  private static final TestMetric STARTLESS_COUNTER =
+      COUNTER.withField("metric.start_time_unix_nano", 0L);
   private static final TestMetric OTHER_COUNTER =
       TestMetric.createOld("other", "sum").withField("metric.monotonic", true);
   private static final TestMetric HISTOGRAM = TestMetric.createOld("m", "histogram");
@@ -182,14 +184,35 @@ final class MetricHistoryTest {
     assertAnswer(calculate("SUM", HOUR), "1114");
   }
 
-  @Test
-  void counterWithoutAStartTimeMissesOneIntervalWhenIngestAddsHiddenValuesToIt() {
-    TestMetric counter = COUNTER.withField("metric.start_time_unix_nano", 0L);
-    sendRisingPoints(counter, 1_000, 10, 6);
-    sendRisingPoints(counter.withField("resource.host", "web"), 1_050, 5, 1);
+  @ParameterizedTest
+  @CsvSource({"false,60", "true,60", "false,3600", "true,3600"})
+  void counterWithoutAStartTimeContinuesWhenIngestAddsHiddenValuesToIt(
+      boolean startsAtOwnTime, int intervalSeconds) {
+    for (int age = 10; age > 0; age--) {
+      TestMetric counter =
+          startsAtOwnTime ? COUNTER.withStart((long) age * intervalSeconds) : STARTLESS_COUNTER;
+      if (age <= 5) {
+        counter = addHiddenHost(counter, "web", 5 * intervalSeconds + 30);
+      }
+      sendPoint(counter.withValue(1_100 - 10L * age), age * intervalSeconds);
+    }
 
-    assertAnswer(calculate("SUM", 450), "60", "first_point_omitted");
-    assertAnswer(calculate("SUM", 270), "40");
+    for (int pointCount : List.of(7, 5, 4)) {
+      assertAnswer(calculate("SUM", pointCount * intervalSeconds), String.valueOf(10 * pointCount));
+    }
+  }
+
+  /** The former series has the totals of both resources, so it is the baseline of neither. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countersThatWereOneSeriesTakeNoBaselineFromIt(boolean hasSecondHiddenValue) {
+    sendRisingPoints(STARTLESS_COUNTER, 1_000, 10, 6);
+    sendRisingPoints(addHiddenHost(STARTLESS_COUNTER, "web-1", 330), 9_000, 5, 1);
+    TestMetric second =
+        hasSecondHiddenValue ? addHiddenHost(STARTLESS_COUNTER, "web-2", 330) : STARTLESS_COUNTER;
+    sendRisingPoints(second, 1_050, 5, 1);
+
+    assertAnswer(calculate("SUM", 300), hasSecondHiddenValue ? "80" : "90", "first_point_omitted");
   }
 
   /** A Collector forwards this from a JavaScript SDK, and its point of unknown age is equal. */
@@ -239,7 +262,6 @@ final class MetricHistoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rulecheck-3", message = "expected: \"100\".*but was: \"190\"")
   void pointWithoutAValueEndsItsSeriesDespiteAnExistsFilter() {
     TestMetric gauge = TestMetric.createOld("m", "gauge");
     sendRisingPoints(gauge.withField("pod", "new"), 10, 10, 1);
@@ -248,6 +270,105 @@ final class MetricHistoryTest {
     String filter = "'filters': [{'column': 'm', 'op': 'exists'}],";
 
     assertThat(summarizeAnswer(runQuery("SUM", HOUR, filter)).value()).isEqualTo("100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'filters': [%s], 'calculations': [{'op': 'SUM', 'column': 'm', 'name': 's'}]",
+        "'calculations': [{'op': 'SUM', 'column': 'm', 'name': 's', 'filters': [%s]}]",
+        "'filters': [%s, {'column': 'pod', 'op': '=', 'value': 'none'}], 'filter_combination': 'OR', 'calculations': [{'op': 'SUM', 'column': 'm', 'name': 's'}]"
+      })
+  void filterOnTheValueOfALevelTestsTheLastValueOfEachSeries(String fields) {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    List<Integer> values = List.of(7, 0, 0, 9, 8, 0);
+    for (int index = 0; index < values.size(); index++) {
+      sendPoint(gauge.withField("pod", "steady").withValue(100), 350 - 60 * index);
+      sendPoint(gauge.withField("pod", "varying").withValue(values.get(index)), 350 - 60 * index);
+    }
+
+    JsonNode answer =
+        cluster.runQuery(
+            "shop",
+            "{%s, 'granularity': 120, 'time_range': 360, 'end_time': %d}"
+                .formatted(
+                    fields.formatted("{'column': 'm', 'op': '>', 'value': 0}"), NOW_SECONDS));
+
+    assertThat(answer.at("/results/0/data/s").asLong()).isEqualTo(100);
+    assertThat(answer.get("series").findValuesAsText("s")).containsExactly("100", "109", "100");
+    assertThat(answer.has("warnings")).isFalse();
+  }
+
+  @Test
+  void excludedPointWithANewStartTimeEndsALevelAndAddsNoGroup() {
+    TestMetric level = TestMetric.createOld("m", "sum");
+    sendRisingPoints(level.withField("pod", "a").withField("zone", "x"), 10, 10, 1);
+    sendRisingPoints(level.withField("pod", "b").withField("zone", "x"), 10, 10, 2);
+    sendPoint(level.withField("pod", "b").withField("zone", "x").withStart(90).withValue(0), 60);
+    sendPoint(level.withField("pod", "c").withField("zone", "y").withValue(0), 60);
+
+    JsonNode answer =
+        runQuery(
+            "SUM",
+            HOUR,
+            "'breakdowns': ['zone'], 'filters': [{'column': 'm', 'op': '>', 'value': 0}],");
+
+    assertThat(answer.get("results").findValuesAsText("SUM(m)")).containsExactly("100");
+  }
+
+  @Test
+  void breakdownByTheValueOfALevelCountsEachSeriesOnce() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendPoint(gauge.withValue(3), 120);
+    sendPoint(gauge.withValue(2), 60);
+
+    assertThat(runQuery("SUM", HOUR, "'breakdowns': ['m'],").findValuesAsText("SUM(m)"))
+        .containsExactly("2", "null");
+  }
+
+  /** The totals are 1,000 to 1,090, and the last 300 s have those from 1,050. */
+  @ParameterizedTest
+  @CsvSource({
+    "m,>,1065,3600,30",
+    "m,>=,1050,300,50",
+    "m,!=,1070,300,40",
+    "metric.exemplars.trace_id,=,t8,3600,10"
+  })
+  void pointThatAFilterExcludesIsStillTheBaselineOfTheNext(
+      String column, String op, String value, int rangeSeconds, String expectedSum) {
+    for (int index = 0; index < 10; index++) {
+      sendPoint(
+          COUNTER
+              .withStart(660)
+              .withField("metric.exemplars", List.of(Map.of("trace_id", "t" + index)))
+              .withValue(1000 + 10L * index),
+          600 - 60 * index);
+    }
+    String filter =
+        "'filters': [{'column': '%s', 'op': '%s', 'value': '%s'}],".formatted(column, op, value);
+
+    assertAnswer(summarizeAnswer(runQuery("SUM", rangeSeconds, filter)), expectedSum);
+  }
+
+  @Test
+  void histogramThatAFilterExcludesIsStillTheBaselineOfTheNext() {
+    TestMetric histogram = HISTOGRAM.withStart(180);
+    sendPoint(histogram.withBuckets(BOUNDS, List.of(0, 1000, 0, 0), 2000), 120);
+    sendPoint(histogram.withBuckets(BOUNDS, List.of(0, 1000, 10, 0), 2075), 60);
+    String filter = "'filters': [{'column': 'm.count', 'op': '>', 'value': 1000}],";
+
+    assertAnswer(summarizeAnswer(runQuery("P50", 300, filter)), "7.5");
+  }
+
+  /** Until its delayed points arrive, the stored events equal those of a series that has ended. */
+  @Test
+  @ExpectedFailure(bug = "K20", message = "expected: \"160\".*but was: \"100\"")
+  void sumOfALevelKeepsASeriesWhosePointsAreDelayed() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "punctual"), 10, 10, 1);
+    sendRisingPoints(gauge.withField("pod", "delayed"), 10, 10, 5);
+
+    assertThat(calculate("SUM", HOUR).value()).isEqualTo("160");
   }
 
   @Test
@@ -375,6 +496,13 @@ final class MetricHistoryTest {
             "'filters': [{'column': 'metric.unit', 'op': '=', 'value': 's'}],")) {
       assertThat(runQuery(op, column, HOUR, separation).has("warnings")).isFalse();
     }
+  }
+
+  private static TestMetric addHiddenHost(TestMetric metric, String host, int changeAgeSeconds) {
+    return metric
+        .withField("resource.host", host)
+        .withField(
+            "meta.added.resource.host", TimeUnit.SECONDS.toNanos(NOW_SECONDS - changeAgeSeconds));
   }
 
   private void sendPointsOfAReplacedPod() {

@@ -10,6 +10,7 @@ import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
 import dev.baton.scan.ColumnValues;
 import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.Warning;
 import dev.baton.scan.metric.CellUnits;
@@ -24,12 +25,14 @@ import dev.baton.scan.metric.MetricMode;
 import dev.baton.scan.metric.MetricWarnings;
 import dev.baton.scan.metric.SeriesStarts;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,18 +153,64 @@ public final class CalculationState {
     if (series == null) {
       return;
     }
-    WeightedRows selected =
-        applyFilter(new WeightedRows(block, rows, rows.clearCells(), rows.fillWeights(1)));
-    MetricKind[] kinds =
-        new MetricField(requireNonNull(calculations.getFirst().column()))
-            .classifyRows(block, selected.rows());
-    MetricKind cumulative =
-        accumulator instanceof SumAccumulator
-            ? MetricKind.COUNTER
-            : MetricKind.CUMULATIVE_HISTOGRAM;
-    WeightedRows points = selected.selectPositions(position -> kinds[position] == cumulative);
-    if (points.rows().size() > 0) {
-      series.addBaselineRows(block, points.rows(), starts);
+    RowSelection points = rows.copySelection();
+    getSeriesFilter().retainRows(block, points);
+    MetricKind[] kinds = createField().classifyRows(block, points);
+    points.retainPositions(position -> kinds[position] == getCumulativeKind());
+    if (points.size() > 0) {
+      series.addBaselineRows(block, points, starts);
+    }
+  }
+
+  /**
+   * Takes the rows of the time range that {@code scope} would select without its conditions on
+   * fields that vary within a series. Those that it or the calculation's filters exclude are still
+   * baselines, and still supersede the earlier values of a level.
+   *
+   * @param buckets the number of the time bucket at each position
+   */
+  public void addExcludedRows(Block block, RowSelection rows, int[] buckets, RowFilter scope) {
+    if (series == null || mode != MetricMode.SERIES) {
+      return;
+    }
+    RowSelection matches = rows.copySelection();
+    scope.retainRows(block, matches);
+    filters.getFilter(calculations.getFirst()).retainRows(block, matches);
+    BitSet matchingRows = new BitSet();
+    for (int position = 0; position < matches.size(); position++) {
+      matchingRows.set(matches.getRow(position));
+    }
+    MetricField field = createField();
+    WeightedRows excluded =
+        new WeightedRows(block, rows, buckets, rows.fillWeights(1))
+            .selectSubset(subset -> {
+              subset.retainPositions(position -> !matchingRows.get(subset.getRow(position)));
+              getSeriesFilter().retainRows(block, subset);
+            });
+    MetricKind[] kinds = field.classifyRows(block, excluded.rows());
+    WeightedRows totals =
+        excluded.selectPositions(position -> kinds[position] == getCumulativeKind());
+    if (totals.rows().size() > 0) {
+      series.addExcludedRows(block, totals.rows());
+    }
+    WeightedRows values = excluded.selectPositions(position -> kinds[position] == MetricKind.LEVEL);
+    if (values.rows().size() > 0 && accumulator instanceof SumAccumulator) {
+      levels.addExcludedRows(field, block, values.rows(), values.cells());
+    }
+  }
+
+  /** Writes what follows the whole state of a query, where an older coordinator ignores it. */
+  public void writeTrailer(CodedOutputStream output) throws IOException {
+    if (series != null && mode == MetricMode.SERIES) {
+      series.writeTrailer(output);
+      levels.writeTrailer(output);
+    }
+  }
+
+  public void mergeTrailer(CodedInputStream input) throws IOException {
+    if (series != null && mode == MetricMode.SERIES) {
+      series.mergeTrailer(input);
+      levels.mergeTrailer(input);
     }
   }
 
@@ -209,10 +258,16 @@ public final class CalculationState {
     levels.addValues(source.levels, targetCells);
   }
 
-  /** After the last merge, adds the last value of each series of a level to its cell's sum. */
-  public void resolveLevels() {
+  /**
+   * After the last merge, adds the last value of each series of a level to its cell's sum.
+   *
+   * @param getBucket returns the number of a cell's time bucket, which is 0 without a series
+   */
+  public void resolveLevels(IntUnaryOperator getBucket) {
     levels.drainValues(
-        (value, cell) -> ((SumAccumulator) accumulator).addNumber(cell, value), warnings);
+        getBucket,
+        (value, cell) -> ((SumAccumulator) accumulator).addNumber(cell, value),
+        warnings);
   }
 
   /** Returns the warnings for the added points, and for the results that were read so far. */
@@ -276,6 +331,23 @@ public final class CalculationState {
               memory);
       default -> null;
     };
+  }
+
+  private MetricField createField() {
+    return new MetricField(requireNonNull(calculations.getFirst().column()));
+  }
+
+  private MetricKind getCumulativeKind() {
+    return accumulator instanceof SumAccumulator
+        ? MetricKind.COUNTER
+        : MetricKind.CUMULATIVE_HISTOGRAM;
+  }
+
+  /** Returns the part of the calculation's filters that selects whole series. */
+  private RowFilter getSeriesFilter() {
+    return filters
+        .getFilter(calculations.getFirst())
+        .ignoreFields(createField()::mayVaryWithinSeries);
   }
 
   private WeightedRows applyFilter(WeightedRows all) {

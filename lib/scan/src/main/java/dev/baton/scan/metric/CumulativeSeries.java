@@ -43,6 +43,11 @@ public final class CumulativeSeries<P> {
   private final MetricWarnings warnings;
   private final MemoryMeter memory;
   private final LinkedHashMap<Long, SeriesPoints> seriesById = new LinkedHashMap<>();
+
+  /** The points in the range that filters exclude. A merge adds them to {@link #seriesById}. */
+  private final Map<Long, SeriesPoints> excludedSeriesById = new LinkedHashMap<>();
+
+  private final FormerSeriesIds formerIds;
   private boolean isResolving;
 
   /** {@code onIncrease} takes each increase, and the cell of the point that reported it. */
@@ -59,10 +64,12 @@ public final class CumulativeSeries<P> {
     this.onIncrease = onIncrease;
     this.warnings = warnings;
     this.memory = memory;
+    this.formerIds = new FormerSeriesIds(memory);
   }
 
   /** The selected points of one block. */
   private final class BlockPoints {
+    private final Map<Long, SeriesPoints> target;
     private final long[] seriesIds;
     private final long[] processIds;
     private final long[] startsNs;
@@ -70,19 +77,25 @@ public final class CumulativeSeries<P> {
     private final boolean[] sdkFlags;
     private final IntFunction<@Nullable P> points;
 
-    BlockPoints(Block block, RowSelection rows) {
+    BlockPoints(Block block, RowSelection rows, Map<Long, SeriesPoints> target) {
+      this.target = target;
       PointFields fields = new PointFields(block, rows);
       seriesIds = field.hashSeries(block, rows);
       processIds = fields.hashProcesses(mode);
       startsNs = fields.readIntegers(PointFields.START_TIME);
       timesNs = fields.readTimesNs();
       sdkFlags = fields.readSdkFlags();
+      formerIds.addRows(block, rows, seriesIds, startsNs);
       points = format.readPoints(field, block, rows);
     }
 
     SeriesPoints getSeries(int position) {
       return getOrCreateSeries(
-          seriesIds[position], startsNs[position], processIds[position], sdkFlags[position]);
+          target,
+          seriesIds[position],
+          startsNs[position],
+          processIds[position],
+          sdkFlags[position]);
     }
 
     void addPoint(int position, int cell) {
@@ -98,7 +111,7 @@ public final class CumulativeSeries<P> {
         seriesIds[position] = MetricField.removeStart(seriesIds[position], startsNs[position]);
         startsNs[position] = 0;
       }
-      SeriesPoints series = seriesById.get(seriesIds[position]);
+      SeriesPoints series = target.get(seriesIds[position]);
       P point =
           series == null || series.needsOldEntry(timesNs[position]) ? points.apply(position) : null;
       if (point != null) {
@@ -112,7 +125,7 @@ public final class CumulativeSeries<P> {
   }
 
   public void addRows(Block block, RowSelection rows, int[] cells) {
-    BlockPoints points = new BlockPoints(block, rows);
+    BlockPoints points = new BlockPoints(block, rows, seriesById);
     for (int position = 0; position < rows.size(); position++) {
       // The encoding of level 2 has no flag for the SDK, so the shard decides.
       boolean isBaseline =
@@ -125,7 +138,7 @@ public final class CumulativeSeries<P> {
 
   /** Takes points from before the time range. */
   public void addBaselineRows(Block block, RowSelection rows, SeriesStarts starts) {
-    BlockPoints points = new BlockPoints(block, rows);
+    BlockPoints points = new BlockPoints(block, rows, seriesById);
     // Newest first, so that most old points need no parsing.
     for (int position = rows.size() - 1; position >= 0; position--) {
       if (starts.isRecent(points.timesNs[position])) {
@@ -136,9 +149,33 @@ public final class CumulativeSeries<P> {
     }
   }
 
+  /** Takes points in the time range that do not count, but are the baselines of the next. */
+  public void addExcludedRows(Block block, RowSelection rows) {
+    BlockPoints points = new BlockPoints(block, rows, excludedSeriesById);
+    for (int position = 0; position < rows.size(); position++) {
+      points.addPoint(position, NO_CELL);
+    }
+  }
+
   public void writeState(CodedOutputStream output) throws IOException {
-    output.writeUInt32NoTag(seriesById.size());
-    for (Map.Entry<Long, SeriesPoints> entry : seriesById.entrySet()) {
+    writeSeries(seriesById, output);
+  }
+
+  /** Writes the excluded points and the former IDs. */
+  public void writeTrailer(CodedOutputStream output) throws IOException {
+    writeSeries(excludedSeriesById, output);
+    formerIds.writeState(output);
+  }
+
+  public void mergeTrailer(CodedInputStream input) throws IOException {
+    mergeState(new int[0], input);
+    formerIds.mergeState(input);
+  }
+
+  private void writeSeries(Map<Long, SeriesPoints> source, CodedOutputStream output)
+      throws IOException {
+    output.writeUInt32NoTag(source.size());
+    for (Map.Entry<Long, SeriesPoints> entry : source.entrySet()) {
       SeriesPoints series = entry.getValue();
       output.writeFixed64NoTag(entry.getKey());
       output.writeFixed64NoTag(series.startNs);
@@ -159,8 +196,9 @@ public final class CumulativeSeries<P> {
       long startNs = input.readFixed64();
       SeriesPoints series =
           mode == MetricMode.SERIES
-              ? getOrCreateSeries(seriesId, startNs, input.readFixed64(), input.readBool())
-              : getOrCreateSeries(seriesId, startNs, startNs, true);
+              ? getOrCreateSeries(
+                  seriesById, seriesId, startNs, input.readFixed64(), input.readBool())
+              : getOrCreateSeries(seriesById, seriesId, startNs, startNs, true);
       series.mergeEntries(
           ByteBuffer.wrap(input.readByteArray()),
           cell -> cell == NO_CELL ? NO_CELL : targetCells[cell]);
@@ -171,6 +209,7 @@ public final class CumulativeSeries<P> {
   public boolean resolveNextSeries(SeriesStarts starts) {
     if (!isResolving) {
       isResolving = true;
+      joinFormerSeries();
       joinSeriesWithoutStarts();
     }
     if (seriesById.isEmpty()) {
@@ -181,14 +220,38 @@ public final class CumulativeSeries<P> {
     entries.sort(
         Comparator.comparingLong(Entry::timeNs)
             .thenComparingDouble(entry -> format.getProgress(decodePoint(entry))));
-    if (starts.isInRange(entries.getLast().timeNs())) {
-      if (starts.isInRange(entries.getFirst().timeNs())) {
+    if (entries.stream().anyMatch(entry -> isSelected(entry, starts))) {
+      if (isSelected(entries.getFirst(), starts)) {
         resolveFirstPoint(series, entries, starts);
       }
       subtractPoints(entries, series.startNs != 0);
     }
     series.releaseMemory();
     return true;
+  }
+
+  /** In the encoding of level 2, a selected point that starts at its own time has no cell. */
+  private boolean isSelected(Entry entry, SeriesStarts starts) {
+    return starts.isInRange(entry.timeNs())
+        && (entry.cell() != NO_CELL || mode != MetricMode.SERIES);
+  }
+
+  /** Moves the points from before ingest added fields to a series to that series. */
+  private void joinFormerSeries() {
+    Map<Long, Long> successorIds = formerIds.findSuccessors(seriesById);
+    for (Map.Entry<Long, SeriesPoints> entry : List.copyOf(seriesById.entrySet())) {
+      SeriesPoints series = entry.getValue();
+      long baseId = MetricField.removeStart(entry.getKey(), series.startNs);
+      Long successorId = successorIds.get(baseId);
+      if (successorId != null && (series.startNs == 0 || series.hasOnlyStartPoints())) {
+        seriesById.remove(entry.getKey());
+        // An ID is a sum of hashes, so this keeps that of the start time.
+        long seriesId = entry.getKey() - baseId + successorId;
+        getOrCreateSeries(seriesById, seriesId, series.startNs, series.processId, series.isFromSdk)
+            .mergeEntries(series.encodeEntries(), IntUnaryOperator.identity());
+        series.releaseMemory();
+      }
+    }
   }
 
   /** If all points with equal attributes start at their own times, they have no start time. */
@@ -210,7 +273,7 @@ public final class CumulativeSeries<P> {
           && !idsWithStart.contains(baseId)
           && seriesCounts.getOrDefault(baseId, 0) > 1) {
         seriesById.remove(entry.getKey());
-        getOrCreateSeries(baseId, 0, 0, false)
+        getOrCreateSeries(seriesById, baseId, 0, 0, false)
             .mergeEntries(series.encodeEntries(), IntUnaryOperator.identity());
         series.releaseMemory();
       }
@@ -285,9 +348,13 @@ public final class CumulativeSeries<P> {
   }
 
   private SeriesPoints getOrCreateSeries(
-      long seriesId, long startNs, long processId, boolean isFromSdk) {
+      Map<Long, SeriesPoints> target,
+      long seriesId,
+      long startNs,
+      long processId,
+      boolean isFromSdk) {
     SeriesPoints series =
-        seriesById.computeIfAbsent(seriesId, _ -> new SeriesPoints(startNs, processId, memory));
+        target.computeIfAbsent(seriesId, _ -> new SeriesPoints(startNs, processId, memory));
     // Only the first point may say so.
     series.isFromSdk |= isFromSdk;
     return series;

@@ -10,8 +10,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,10 @@ public final class LastValues {
   private record Key(long seriesId, int cell, long startNs) {
     Key withoutStart() {
       return new Key(seriesId, cell, 0);
+    }
+
+    Key withCell(int otherCell) {
+      return new Key(seriesId, otherCell, startNs);
     }
   }
 
@@ -82,8 +89,8 @@ public final class LastValues {
   /** Exports arrive in batches, so a series may lag the others by this much. */
   private static final long MAX_NORMAL_LAG_NS = TimeUnit.SECONDS.toNanos(15);
 
-  /** Includes the entry that {@link #drainValues} adds. */
-  private static final int ENTRY_BYTES = 240;
+  /** Includes the entries that {@link #drainValues} adds. */
+  private static final int ENTRY_BYTES = 320;
 
   private static final long STALE_AGE_NS = TimeUnit.MINUTES.toNanos(5);
 
@@ -93,6 +100,10 @@ public final class LastValues {
               .thenComparingDouble(sample -> sample.value().doubleValue()));
 
   private final Map<Key, Sample> samples = new HashMap<>();
+
+  /** These belong to no group, so their keys have the number of a time bucket as the cell. */
+  private final Map<Key, Sample> excludedSamples = new HashMap<>();
+
   private final MemoryMeter memory;
 
   public LastValues(MemoryMeter memory) {
@@ -100,6 +111,25 @@ public final class LastValues {
   }
 
   public void addRows(MetricField field, Block block, RowSelection rows, int[] cells) {
+    readSamples(field, block, rows, cells, (key, sample) -> addSample(samples, key, sample));
+  }
+
+  /**
+   * Takes points that filters exclude, which still supersede the earlier points of their series.
+   *
+   * @param buckets the number of each point's time bucket
+   */
+  public void addExcludedRows(MetricField field, Block block, RowSelection rows, int[] buckets) {
+    readSamples(
+        field, block, rows, buckets, (key, sample) -> addSample(excludedSamples, key, sample));
+  }
+
+  private static void readSamples(
+      MetricField field,
+      Block block,
+      RowSelection rows,
+      int[] cells,
+      BiConsumer<Key, Sample> onSample) {
     PointFields points = new PointFields(block, rows);
     long[] seriesIds = field.hashSeries(block, rows);
     long[] startsNs = points.readIntegers(PointFields.START_TIME);
@@ -113,7 +143,7 @@ public final class LastValues {
       } else if (END_MARKER.equals(value)) {
         value = 0.0;
       }
-      addSample(
+      onSample.accept(
           new Key(
               MetricField.removeStart(seriesIds[position], startsNs[position]),
               cells[position],
@@ -122,7 +152,7 @@ public final class LastValues {
     }
     MetricField.findFormerSeries(block, rows, seriesIds)
         .forEach((position, former) ->
-            addSample(
+            onSample.accept(
                 new Key(
                     MetricField.removeStart(former.seriesId(), startsNs[position]),
                     cells[position],
@@ -130,14 +160,26 @@ public final class LastValues {
                 new Sample(former.endNs(), END_MARKER)));
   }
 
-  /** Adds the values of {@code source}, with each cell mapped through {@code targetCells}. */
+  /** Adds the values of all time buckets of {@code source} to {@code targetCells}, as bucket 0. */
   public void addValues(LastValues source, int[] targetCells) {
-    source.samples.forEach((key, sample) ->
-        addSample(new Key(key.seriesId(), targetCells[key.cell()], key.startNs()), sample));
+    source.samples.forEach(
+        (key, sample) -> addSample(samples, key.withCell(targetCells[key.cell()]), sample));
+    source.excludedSamples.forEach(
+        (key, sample) -> addSample(excludedSamples, key.withCell(0), sample));
+  }
+
+  public void writeState(CodedOutputStream output) throws IOException {
+    writeSamples(samples, output);
+  }
+
+  /** Writes the excluded points. */
+  public void writeTrailer(CodedOutputStream output) throws IOException {
+    writeSamples(excludedSamples, output);
   }
 
   /** Writes the last value once for each known time, so an older coordinator gets the same sum. */
-  public void writeState(CodedOutputStream output) throws IOException {
+  private static void writeSamples(Map<Key, Sample> samples, CodedOutputStream output)
+      throws IOException {
     output.writeUInt32NoTag(
         samples.values().stream().mapToInt(sample -> sample.listTimesNs().length).sum());
     for (Map.Entry<Key, Sample> entry : samples.entrySet()) {
@@ -159,9 +201,21 @@ public final class LastValues {
 
   /** Adds what {@link #writeState} wrote, with each cell mapped through {@code targetCells}. */
   public void mergeState(int[] targetCells, CodedInputStream input) throws IOException {
+    mergeSamples(samples, cell -> targetCells[cell], input);
+  }
+
+  public void mergeTrailer(CodedInputStream input) throws IOException {
+    mergeSamples(excludedSamples, IntUnaryOperator.identity(), input);
+  }
+
+  private void mergeSamples(
+      Map<Key, Sample> target, IntUnaryOperator cellMapping, CodedInputStream input)
+      throws IOException {
     for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
       addSample(
-          new Key(input.readFixed64(), targetCells[input.readUInt32()], input.readUInt64()),
+          target,
+          new Key(
+              input.readFixed64(), cellMapping.applyAsInt(input.readUInt32()), input.readUInt64()),
           new Sample(
               input.readFixed64(),
               input.readBool() ? (Number) input.readSInt64() : (Number) input.readDouble()));
@@ -171,26 +225,38 @@ public final class LastValues {
   /**
    * Reports and removes each value with its cell. It omits a series that has restarted: one that
    * ended before another with equal attributes started. It also omits one that had ended by the
-   * last point of its cell.
+   * last point of its cell, or whose last point is excluded or in another group.
+   *
+   * @param getBucket returns the number of a cell's time bucket
    */
-  public void drainValues(ObjIntConsumer<Number> onValue, MetricWarnings warnings) {
-    Map<Integer, Long> lastTimesNs = new HashMap<>();
-    samples.forEach((key, sample) -> lastTimesNs.merge(key.cell(), sample.timeNs(), Math::max));
+  public void drainValues(
+      IntUnaryOperator getBucket, ObjIntConsumer<Number> onValue, MetricWarnings warnings) {
+    UnaryOperator<Key> toBucketKey = key -> key.withCell(getBucket.applyAsInt(key.cell()));
+    Map<Key, Sample> histories = new HashMap<>(excludedSamples);
+    samples.forEach(
+        (key, sample) -> histories.merge(toBucketKey.apply(key), sample, Sample::merge));
     Map<Key, Long> lastStartsNs = new HashMap<>();
-    samples
+    histories
         .keySet()
         .forEach(key -> lastStartsNs.merge(key.withoutStart(), key.startNs(), Math::max));
+    Map<Integer, Long> lastTimesNs = new HashMap<>();
     Map<Integer, Long> maxIntervalsNs = new HashMap<>();
-    samples.forEach(
-        (key, sample) -> maxIntervalsNs.merge(key.cell(), sample.getIntervalNs(), Math::max));
     samples.forEach((key, sample) -> {
-      long lastStartNs = lastStartsNs.getOrDefault(key.withoutStart(), 0L);
+      Sample history = histories.getOrDefault(toBucketKey.apply(key), sample);
+      lastTimesNs.merge(key.cell(), history.timeNs(), Math::max);
+      maxIntervalsNs.merge(key.cell(), history.getIntervalNs(), Math::max);
+    });
+    samples.forEach((key, sample) -> {
+      Key bucketKey = toBucketKey.apply(key);
+      Sample history = histories.getOrDefault(bucketKey, sample);
+      long lastStartNs = lastStartsNs.getOrDefault(bucketKey.withoutStart(), 0L);
       if (END_MARKER.equals(sample.value())
+          || sample.timeNs() < history.timeNs()
           || (key.startNs() != lastStartNs && sample.timeNs() <= lastStartNs)) {
         return;
       }
       long ageNs = lastTimesNs.getOrDefault(key.cell(), 0L) - sample.timeNs();
-      long intervalNs = sample.getIntervalNs();
+      long intervalNs = history.getIntervalNs();
       if (intervalNs == 0 || ageNs <= MIN_ENDED_AGE_NS || ageNs / 3 <= intervalNs) {
         onValue.accept(sample.value(), key.cell());
       }
@@ -201,14 +267,15 @@ public final class LastValues {
         warnings.addCause(MetricWarnings.Cause.STALE_SERIES);
       }
     });
-    memory.addBytes(-(long) ENTRY_BYTES * samples.size());
+    memory.addBytes(-(long) ENTRY_BYTES * (samples.size() + excludedSamples.size()));
     samples.clear();
+    excludedSamples.clear();
   }
 
-  private void addSample(Key key, Sample sample) {
-    if (!samples.containsKey(key)) {
+  private void addSample(Map<Key, Sample> target, Key key, Sample sample) {
+    if (!target.containsKey(key)) {
       memory.addBytes(ENTRY_BYTES);
     }
-    samples.merge(key, sample, Sample::merge);
+    target.merge(key, sample, Sample::merge);
   }
 }

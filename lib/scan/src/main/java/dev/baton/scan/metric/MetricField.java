@@ -111,6 +111,15 @@ public final class MetricField {
         || (hasSuffixes && (hasKnownSuffix(field, name) || hasKnownSuffix(field, stem)));
   }
 
+  /** Returns whether {@code field}, which may be a nested one, can differ within one series. */
+  public boolean mayVaryWithinSeries(String field) {
+    return isValueField(field, true)
+        || DESCRIPTIVE_FIELDS.contains(field)
+        || field.startsWith(ADDED_PREFIX)
+        || field.startsWith("metric.exemplars.")
+        || SUFFIXES.stream().anyMatch(known -> field.startsWith(stem + known + "."));
+  }
+
   /** Returns the field whose decrease means a reset: a histogram's sum may fall without one. */
   String getMonotonicField() {
     return suffix.equals(".sum") ? stem + ".count" : name;

@@ -12,6 +12,12 @@ final class SeriesPoints {
   /** A point, and the cell that takes its increase. */
   record Entry(long timeNs, int cell, ByteBuffer point) {}
 
+  /** A condition on the time and the cell of an entry. */
+  @FunctionalInterface
+  interface EntryCondition {
+    boolean test(long timeNs, int cell);
+  }
+
   /** An encoded entry is {@code timeNs:8 cell:4 length:4 point}. */
   private static final int CELL_OFFSET = Long.BYTES;
 
@@ -83,12 +89,17 @@ final class SeriesPoints {
 
   /** Returns whether each merged point starts at its own time. */
   boolean hasOnlyStartPoints() {
+    return !hasEntry((timeNs, _) -> timeNs != startNs);
+  }
+
+  /** Returns whether a merged entry satisfies {@code condition}. */
+  boolean hasEntry(EntryCondition condition) {
     for (int offset = 0; offset < entries.position(); offset = skipEntry(offset)) {
-      if (entries.getLong(offset) != startNs) {
-        return false;
+      if (condition.test(entries.getLong(offset), entries.getInt(offset + CELL_OFFSET))) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   /** Returns the merged entries. */

@@ -44,7 +44,7 @@ final class MetricDecoder implements RecordDecoder {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int MAX_NAME_BYTES = 4_096;
 
-  /** Exceeds any export interval, so a level's first point after a change of identity marks it. */
+  /** Exceeds any export interval, so the first point after a change of identity marks it. */
   private static final long CHANGE_MARK_NS = 86_400 * NANOS_PER_SECOND;
 
   /** Tells queries that a point which starts at its own time may be an SDK's first export. */
@@ -295,12 +295,14 @@ final class MetricDecoder implements RecordDecoder {
 
   /**
    * On an upgraded cluster, the new fields change the identity of a series. A running total changes
-   * it only with its start time, because it would count again. A level marks the change.
+   * it only with its start time, because it would count again. A level, or a total that may have no
+   * start time, marks the change.
    */
   private void putHiddenValues(MetricType type, long startTimeNs, long timeNs) {
     long changeNs = sink.metricOptions().hiddenAttributesStartNs();
     if ((isRunningTotal && startTimeNs > 0 ? startTimeNs : timeNs) >= changeNs) {
-      boolean marksChange = !isRunningTotal && !isDelta && timeNs - changeNs < CHANGE_MARK_NS;
+      boolean hasNewStart = isRunningTotal && startTimeNs > 0 && startTimeNs != timeNs;
+      boolean marksChange = !hasNewStart && !isDelta && timeNs - changeNs < CHANGE_MARK_NS;
       hiddenAttributes.putHiddenValues(type.attributesTag(), marksChange ? changeNs : 0);
     }
   }

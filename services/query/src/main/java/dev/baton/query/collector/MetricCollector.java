@@ -10,6 +10,7 @@ import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.replica.StoredBlock;
 import dev.baton.scan.Calculation;
+import dev.baton.scan.Filter;
 import dev.baton.scan.MemoryMeter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.aggregate.StateEncoding;
@@ -20,6 +21,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Aggregates like {@link AggregationCollector}, and also derives the increases of cumulative
@@ -28,6 +30,11 @@ import java.util.Objects;
  */
 final class MetricCollector implements Collector {
   private final ScopeFilter scope;
+
+  /** Selects all points of the series that {@link #scope} may select a point of. */
+  private final ScopeFilter seriesScope;
+
+  private final boolean mayExcludePoints;
   private final ScopeFilter baselineScope;
   private final ScopeFilter unfilteredScope;
   private final ShardOperation.Aggregation aggregation;
@@ -42,8 +49,21 @@ final class MetricCollector implements Collector {
     Grouping grouping = metrics.aggregation().grouping();
     this.scope = scope;
     this.aggregation = metrics.aggregation();
+    List<MetricField> fields =
+        grouping.calculations().stream()
+            .map(Calculation::column)
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(MetricField::new)
+            .toList();
+    Predicate<String> mayVary =
+        column -> fields.stream().anyMatch(field -> field.mayVaryWithinSeries(column));
+    this.seriesScope = scope.ignoreFields(mayVary);
+    this.mayExcludePoints =
+        aggregation.listFilters().stream().map(Filter::column).anyMatch(mayVary);
     this.baselineScope =
-        scope.withRange(new TimeRange(scanRange.startSeconds(), scope.range().startSeconds()));
+        seriesScope.withRange(
+            new TimeRange(scanRange.startSeconds(), scope.range().startSeconds()));
     this.unfilteredScope =
         ScopeFilter.compile(EventScope.matchingAll(aggregation.scope().dataset(), scanRange));
     this.table = scope.createTable(grouping, true, memory);
@@ -52,12 +72,7 @@ final class MetricCollector implements Collector {
             scope.range().startSeconds(),
             grouping.selectMetricMode(true),
             metrics.lookback(),
-            grouping.calculations().stream()
-                .map(Calculation::column)
-                .filter(Objects::nonNull)
-                .distinct()
-                .map(MetricField::new)
-                .toList(),
+            fields,
             memory);
   }
 
@@ -78,6 +93,10 @@ final class MetricCollector implements Collector {
       table.addRows(block, rows);
     }
     if (MetricField.mightHavePoints(block)) {
+      if (mayExcludePoints) {
+        seriesScope.selectRows(block, rows);
+        table.addExcludedRows(block, rows, scope.filter());
+      }
       unfilteredScope.selectRows(block, rows);
       starts.addRows(block, rows);
       if (block.minTimeNs() < scope.minTimeNs()) {
@@ -98,6 +117,7 @@ final class MetricCollector implements Collector {
   public void writePartial(OutputStream output) {
     StateEncoding.writeState(output, table::writeState);
     StateEncoding.writeState(output, starts::writeState);
+    StateEncoding.writeState(output, table::writeTrailer);
   }
 
   @Override
@@ -108,6 +128,10 @@ final class MetricCollector implements Collector {
         input -> {
           table.mergeState(input);
           starts.mergeState(input);
+          // An older node writes no trailer.
+          if (!input.isAtEnd()) {
+            table.mergeTrailer(input);
+          }
         });
   }
 

@@ -11,6 +11,7 @@ import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.aggregate.CalculationFilters;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** An {@link EventScope}, compiled, and the filters of its request's calculations. Thread-safe. */
 record ScopeFilter(
@@ -40,6 +41,11 @@ record ScopeFilter(
 
   ScopeFilter withRange(TimeRange otherRange) {
     return of(otherRange, filter, calculationFilters);
+  }
+
+  /** See {@link RowFilter#ignoreFields}. */
+  ScopeFilter ignoreFields(Predicate<String> isIgnored) {
+    return of(range, filter.ignoreFields(isIgnored), calculationFilters);
   }
 
   GroupTable createTable(Grouping grouping, boolean isMetricPass, MemoryMeter memory) {

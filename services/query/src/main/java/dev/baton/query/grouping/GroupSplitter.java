@@ -122,7 +122,7 @@ final class GroupSplitter {
     }
   }
 
-  private static long computeBucket(long timeNs, long granularitySeconds) {
+  static long computeBucket(long timeNs, long granularitySeconds) {
     return Math.floorDiv(Math.floorDiv(timeNs, NANOS_PER_SECOND), granularitySeconds);
   }
 

@@ -9,6 +9,7 @@ import dev.baton.block.Block;
 import dev.baton.query.spec.Grouping;
 import dev.baton.query.spec.TimeRange;
 import dev.baton.scan.MemoryMeter;
+import dev.baton.scan.RowFilter;
 import dev.baton.scan.RowSelection;
 import dev.baton.scan.aggregate.CalculationFilters;
 import dev.baton.scan.aggregate.CalculationState;
@@ -86,6 +87,35 @@ public final class GroupTable {
   /** Takes rows from before the time range, whose cumulative points precede those within it. */
   public void addBaselineRows(Block block, RowSelection rows, SeriesStarts starts) {
     cells.states().forEach(state -> state.addBaselineRows(block, rows, starts));
+  }
+
+  /** See {@link CalculationState#addExcludedRows}. */
+  public void addExcludedRows(Block block, RowSelection rows, RowFilter scope) {
+    if (rows.size() == 0) {
+      return;
+    }
+    int[] buckets = rows.clearCells();
+    if (hasSeries()) {
+      long[] timesNs = rows.readValues(block.timeColumn()).longs();
+      for (int position = 0; position < rows.size(); position++) {
+        buckets[position] =
+            (int) GroupSplitter.computeBucket(timesNs[position], grouping.granularitySeconds());
+      }
+    }
+    cells.states().forEach(state -> state.addExcludedRows(block, rows, buckets, scope));
+  }
+
+  /** See {@link CalculationState#writeTrailer}. */
+  public void writeTrailer(CodedOutputStream output) throws IOException {
+    for (CalculationState state : cells.states()) {
+      state.writeTrailer(output);
+    }
+  }
+
+  public void mergeTrailer(CodedInputStream input) throws IOException {
+    for (CalculationState state : cells.states()) {
+      state.mergeTrailer(input);
+    }
   }
 
   /** After the last merge, adds the increases of one series. Returns false if none was left. */
@@ -185,8 +215,9 @@ public final class GroupTable {
   AccumulatorSet computeTotals() {
     AccumulatorSet totals = hasSeries() ? mergeTimeBuckets() : cells;
     // A level's total has its last values in the range, not the sum of its time buckets.
-    totals.states().forEach(CalculationState::resolveLevels);
-    cells.states().forEach(CalculationState::resolveLevels);
+    totals.states().forEach(state -> state.resolveLevels(_ -> 0));
+    // The low bits identify a bucket, because a range has only about 1,000.
+    cells.states().forEach(state -> state.resolveLevels(cell -> (int) getBucket(cell)));
     return totals;
   }
 
@@ -206,10 +237,13 @@ public final class GroupTable {
     if (!hasSeries()) {
       return range.countSeconds();
     }
-    long startSeconds =
-        (Long) requireNonNull(getTimeBuckets().getValue(cell)) * grouping.granularitySeconds();
+    long startSeconds = getBucket(cell) * grouping.granularitySeconds();
     return Math.min(range.endSeconds(), startSeconds + grouping.granularitySeconds())
         - Math.max(range.startSeconds(), startSeconds);
+  }
+
+  private long getBucket(int cell) {
+    return hasSeries() ? (Long) requireNonNull(getTimeBuckets().getValue(cell)) : 0;
   }
 
   private boolean hasSeries() {
