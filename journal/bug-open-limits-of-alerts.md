@@ -37,16 +37,26 @@ beyond 32 MiB, and it exempted both from the promise. The promise has its releas
   notification, and some answer 302 or 409 to a request that they have processed.
 - **A full outbox.** From 24 MiB the fold applies no further transition of the rules that fill it, and their seconds stay due. A burst, a catch-up or a recipient's outage of up to an hour
   thus loses nothing. The first version stopped the whole environment. The same review showed that one dead or slow recipient then delayed every rule, and that full windows skipped evaluations.
-- **What remains.** Finite memory cannot hold an unbounded outage. Waiting without a timeout was rejected: windows are finite too, so it would end in skipped evaluations, and
-  one dead recipient would then cost all others their alerts. After an hour without progress, the outbox drops superseded notifications first. So it does if a waiting rule's window is nearly full, if edits and other rules add 8 MiB during
-  the wait, or if the job nodes lack memory. Every drop is counted in the rule's warnings.
+- **One timeout for the environment** was the second version: the wait ended once the oldest notification had failed for an hour. It caused rulecheck-2.
 
-**Cost:** a dead recipient keeps up to 32 MiB, and is tried every 30 s, until it is removed. If it fills 24 MiB within its first hour, its rules' other recipients wait for the rest of that hour; a slow one delays them for as long as it lags.
+### rulecheck-2: A dead recipient delayed the healthy one of its rule
+
+**Found by** a model testing fixes of rules: beside four webhooks that answered 503, a healthy one had no alert after 45 s. The outbox knew only whether its oldest notification advanced, so the whole rule waited.
+The same cause had two more effects. One notification that had failed for an hour ended every wait of the environment, so a catch-up dropped those of healthy recipients. And a rule
+whose only recipient was down stopped waiting after an hour, although the wait delayed nobody.
+
+**Fix.** `OutboxUsage` records the progress of each rule's recipients. A rule with a working recipient waits only for working ones, a rule without one waits for up to 6 days, and a
+full outbox drops those of failing recipients first. The finder's suggestion, not to wait while any recipient has no backlog, was rejected: in a catch-up it drops the notifications of the slower of two healthy recipients.
+A first version limited working recipients to 6 MiB even beside a removed one, and failed `removalOfADeadRecipientEndsTheWait`.
+
+**Cost.** A failing recipient beside a working one loses notifications from 32 MiB, and no longer only after an hour. The working one may wait for the first minute of the failure, and a slow one delays the others for as long as it lags.
+A rule whose recipients all fail shows an old state, with a `problem`, while it waits. A dead recipient is tried every 30 s until it is removed.
+
+**Why K57 has no complete fix.** A rule with a working and a dead recipient produces notifications without bound. Each one is either stored, not yet produced, or dropped. Storage is finite, and
+not producing it is rulecheck-2. With only dead recipients the events wait in the rule's window, which is finite too, and the last choice, refusing the environment's telemetry, would lose more than old alerts.
+Every drop is counted in the rule's warnings.
+
 **Tests:** `RecipientOutageTest`; `StateLimitsTest` for the order of drops (written after the fix); `KnownAlertIssuesTest` for the rest.
-
-**rulecheck-2** (open), found by a model testing fixes of rules, is that cost: beside four webhooks that answered 503, a healthy one had no alert after 45 s.
-`RuleSet.awaitsDeliveries` stops the evaluations of the whole rule. Dropping the failing recipient's superseded notifications instead would trade their loss against this delay, and was not tried.
-`KnownAlertIssuesTest.deadRecipientDelaysNoOtherRecipientOfItsRule` is expected to fail.
 
 ## K22: A late request fired a resolved alert at Alertmanager
 

@@ -17,4 +17,8 @@ public sealed interface RuleSpec permits TriggerSpec, SloSpec {
   Measurement toMeasurement(String dataset);
 
   List<AlertPolicy> listAlerts();
+
+  default List<Recipient> listRecipients() {
+    return listAlerts().stream().flatMap(alert -> alert.recipients().stream()).toList();
+  }
 }

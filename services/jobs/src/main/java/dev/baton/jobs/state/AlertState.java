@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The window and the incidents of one {@link AlertPolicy}. */
 final class AlertState {
   /** From version 4, later evaluations are skipped, which bounds the time to catch up. */
-  private static final int MAX_BACKLOG_SECONDS = 7 * 86_400;
+  static final int MAX_BACKLOG_SECONDS = 7 * 86_400;
 
   /** Later evaluations are skipped below version 4, or if the job state lacks memory. */
   private static final int MAX_DELAY_SECONDS = 3_600;

@@ -257,10 +257,7 @@ final class EnvironmentState {
       int stateVersion,
       long nowSecond) {
     if (stateVersion >= 4) {
-      outbox.redirectNotifications(
-          name,
-          rule.id(),
-          rule.spec().listAlerts().stream().flatMap(alert -> alert.recipients().stream()).toList());
+      outbox.redirectNotifications(name, rule.id(), rule.spec().listRecipients());
     }
     RuleMigration migration =
         new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);

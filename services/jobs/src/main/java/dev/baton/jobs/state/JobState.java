@@ -40,7 +40,7 @@ public final class JobState {
    *
    * @param lossTimeMs when the state last continued after lost records, or restarted empty
    * @param lostGroups the groups that fired then, for the rules whose counts have yet to start
-   * @param deliverySeconds by environment name, when its backlog of notifications last advanced
+   * @param deliverySeconds by rule and recipient, when its backlog of notifications last advanced
    */
   public record Snapshot(
       Watermark horizon,

@@ -3,6 +3,7 @@ package dev.baton.jobs.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.jobs.rule.Recipient;
+import dev.baton.jobs.rule.Rule;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -10,12 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -27,51 +25,23 @@ public final class Outbox {
   /** Beyond this, an environment loses notifications; see {@link #trimBacklog}. */
   private static final long MAX_ENVIRONMENT_BYTES = 32 << 20;
 
-  /** From this size, evaluations may wait. The rest is for the resolutions that edits cause. */
-  private static final long FULL_ENVIRONMENT_BYTES = 24 << 20;
-
-  /** From this size, even a rule without undelivered notifications may wait. */
-  private static final long CRITICAL_ENVIRONMENT_BYTES = 30 << 20;
-
-  /** While some rules hold this much, only those wait. */
-  private static final long LARGE_RULE_BYTES = 1 << 20;
-
   /** One environment's notifications, oldest first. */
   private static final class Backlog {
     final SequencedMap<Long, Entry> entriesByNumber = new LinkedHashMap<>();
 
-    /** The entries that have a later one in their channel. Empty below version 4. */
-    final NavigableSet<Long> supersededNumbers = new TreeSet<>();
-
     /** A cache, which each change clears. */
     final Map<String, Long> oldestSecondsByRuleId = new TreeMap<>();
 
-    final Map<String, Long> byteCountsByRuleId = new HashMap<>();
-    int largeRuleCount;
-    long byteCount;
+    final OutboxUsage usage = new OutboxUsage();
     long version;
-
-    /** When this backlog began, or its oldest notification was last finished. */
-    long progressSecond;
-
-    Backlog(long nowSecond) {
-      progressSecond = nowSecond;
-    }
-
-    boolean isFullFor(String ruleId) {
-      long ruleBytes = byteCountsByRuleId.getOrDefault(ruleId, 0L);
-      return byteCount >= FULL_ENVIRONMENT_BYTES
-          && (largeRuleCount > 0
-              ? ruleBytes >= LARGE_RULE_BYTES
-              : ruleBytes > 0 || byteCount >= CRITICAL_ENVIRONMENT_BYTES);
-    }
   }
 
-  /** The oldest notification of a full backlog, which has been that for {@code stalledSeconds}. */
-  record FullBacklog(Notification oldest, long stalledSeconds) {}
-
   private record Entry(
-      long number, String channel, String id, Notification notification, Backlog backlog) {}
+      long number, String channel, String id, Notification notification, Backlog backlog) {
+    void setSuperseded(boolean isSuperseded) {
+      backlog.usage.setSuperseded(number, notification, isSuperseded);
+    }
+  }
 
   private final Map<String, Deque<Entry>> channels = new LinkedHashMap<>();
   private final Map<String, Backlog> backlogsByEnvironment = new TreeMap<>();
@@ -101,26 +71,29 @@ public final class Outbox {
     nowSecond = second;
   }
 
-  /** Returns, by environment, what {@link #findFullBacklog} needs beyond the notifications. */
+  /** Returns what {@link #isFullFor} needs beyond the notifications. */
   Map<String, Long> collectProgressSeconds() {
     Map<String, Long> seconds = new TreeMap<>();
-    backlogsByEnvironment.forEach((name, backlog) -> seconds.put(name, backlog.progressSecond));
+    backlogsByEnvironment
+        .values()
+        .forEach(backlog -> backlog.usage.forEachProgressSecond(seconds::put));
     return seconds;
   }
 
   void restoreProgressSeconds(Map<String, Long> seconds) {
-    backlogsByEnvironment.forEach(
-        (name, backlog) -> backlog.progressSecond = seconds.getOrDefault(name, nowSecond));
+    backlogsByEnvironment
+        .values()
+        .forEach(backlog -> backlog.usage.restoreProgressSeconds(seconds));
   }
 
-  /** Returns the backlog of {@code environment} if it has no space for the rule {@code ruleId}. */
-  Optional<FullBacklog> findFullBacklog(String environment, String ruleId) {
-    return Optional.ofNullable(backlogsByEnvironment.get(environment))
-        .filter(backlog -> backlog.isFullFor(ruleId))
-        .map(backlog ->
-            new FullBacklog(
-                backlog.entriesByNumber.sequencedValues().getFirst().notification(),
-                nowSecond - backlog.progressSecond));
+  /** Returns whether {@code rule} must wait for deliveries. Needs version 4. */
+  boolean isFullFor(String environment, Rule rule) {
+    Backlog backlog = backlogsByEnvironment.get(environment);
+    if (backlog == null || !backlog.usage.isFull()) {
+      return false;
+    }
+    backlog.usage.detectFailures(nowSecond);
+    return backlog.usage.isFullFor(environment, rule.id(), rule.spec().listRecipients(), nowSecond);
   }
 
   /**
@@ -141,8 +114,13 @@ public final class Outbox {
                     : notification)
             .toList();
     if (!next.equals(previous)) {
+      Map<String, Long> progressSeconds = new HashMap<>();
+      backlog.usage.forEachProgressSecond(progressSeconds::put);
       List.copyOf(backlog.entriesByNumber.values()).forEach(this::removeEntry);
       addNotifications(next);
+      requireNonNull(backlogsByEnvironment.get(environment))
+          .usage
+          .restoreProgressSeconds(progressSeconds);
     }
   }
 
@@ -155,16 +133,19 @@ public final class Outbox {
     for (Notification notification : notifications) {
       Backlog backlog =
           backlogsByEnvironment.computeIfAbsent(
-              notification.incident().source().environment(), _ -> new Backlog(nowSecond));
+              notification.incident().source().environment(), _ -> new Backlog());
       Entry entry =
           new Entry(
               ++changeCount, getChannel(notification), notification.id(), notification, backlog);
       backlog.version = changeCount;
       backlog.entriesByNumber.put(entry.number(), entry);
-      addBytes(entry, estimateBytes(notification));
+      long entryBytes = estimateBytes(notification);
+      backlog.usage.addEntry(entry.number(), notification, entryBytes, nowSecond);
+      backlog.oldestSecondsByRuleId.clear();
+      byteCount += entryBytes;
       Deque<Entry> queue = channels.computeIfAbsent(entry.channel(), _ -> new ArrayDeque<>());
       if (hasTypedChannels && !queue.isEmpty()) {
-        queue.getLast().backlog().supersededNumbers.add(queue.getLast().number());
+        queue.getLast().setSuperseded(true);
       }
       queue.add(entry);
       if (!hasTypedChannels && queue.size() > MAX_CHANNEL_LENGTH) {
@@ -175,16 +156,17 @@ public final class Outbox {
   }
 
   /**
-   * Drops the oldest notifications of {@code environment} that exceed {@code maxBytes}. The latest
-   * of each channel, which has the present state of its alert, goes last.
+   * Drops the notifications of {@code environment} that exceed {@code maxBytes}, in the order of
+   * {@link OutboxUsage#getNextDroppedNumber}.
    */
   void trimBacklog(String environment, long maxBytes) {
     Backlog backlog = backlogsByEnvironment.get(environment);
-    while (backlog != null && backlog.byteCount > maxBytes) {
+    while (backlog != null && backlog.usage.byteCount() > maxBytes) {
+      if (hasTypedChannels) {
+        backlog.usage.detectFailures(nowSecond);
+      }
       Entry entry =
-          backlog.supersededNumbers.isEmpty()
-              ? backlog.entriesByNumber.sequencedValues().getFirst()
-              : requireNonNull(backlog.entriesByNumber.get(backlog.supersededNumbers.first()));
+          requireNonNull(backlog.entriesByNumber.get(backlog.usage.getNextDroppedNumber()));
       removeEntry(entry);
       onDropped.accept(entry.notification());
     }
@@ -203,7 +185,7 @@ public final class Outbox {
 
   long getByteCount(String environment) {
     Backlog backlog = backlogsByEnvironment.get(environment);
-    return backlog == null ? 0 : backlog.byteCount;
+    return backlog == null ? 0 : backlog.usage.byteCount();
   }
 
   void removeNotification(Notification notification) {
@@ -216,9 +198,7 @@ public final class Outbox {
     List<Entry> entries =
         queue == null ? List.of() : queue.stream().filter(entry -> entry.id().equals(id)).toList();
     for (Entry entry : entries) {
-      if (entry.backlog().entriesByNumber.sequencedKeySet().getFirst() == entry.number()) {
-        entry.backlog().progressSecond = nowSecond;
-      }
+      entry.backlog().usage.recordProgress(entry.notification(), nowSecond);
       removeEntry(entry);
     }
     return entries.stream().map(Entry::notification).toList();
@@ -291,22 +271,12 @@ public final class Outbox {
     return environments().stream().map(this::listNotifications).flatMap(List::stream).toList();
   }
 
-  private void addBytes(Entry entry, long addedBytes) {
-    Backlog backlog = entry.backlog();
-    String ruleId = entry.notification().incident().source().ruleId();
-    long ruleBytes = backlog.byteCountsByRuleId.merge(ruleId, addedBytes, Long::sum);
-    backlog.byteCountsByRuleId.remove(ruleId, 0L);
-    backlog.largeRuleCount +=
-        Boolean.compare(ruleBytes >= LARGE_RULE_BYTES, ruleBytes - addedBytes >= LARGE_RULE_BYTES);
-    backlog.byteCount += addedBytes;
-    backlog.oldestSecondsByRuleId.clear();
-    byteCount += addedBytes;
-  }
-
   private void removeEntry(Entry entry) {
     entry.backlog().entriesByNumber.remove(entry.number());
-    entry.backlog().supersededNumbers.remove(entry.number());
-    addBytes(entry, -estimateBytes(entry.notification()));
+    long entryBytes = estimateBytes(entry.notification());
+    entry.backlog().usage.removeEntry(entry.number(), entry.notification(), entryBytes);
+    entry.backlog().oldestSecondsByRuleId.clear();
+    byteCount -= entryBytes;
     entry.backlog().version = ++changeCount;
     if (entry.backlog().entriesByNumber.isEmpty()) {
       backlogsByEnvironment.remove(entry.notification().incident().source().environment());
@@ -318,7 +288,7 @@ public final class Outbox {
           if (queue.isEmpty()) {
             return null;
           }
-          queue.getLast().backlog().supersededNumbers.remove(queue.getLast().number());
+          queue.getLast().setSuperseded(false);
           return queue;
         });
   }

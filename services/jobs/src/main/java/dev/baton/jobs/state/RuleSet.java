@@ -40,12 +40,6 @@ public final class RuleSet {
   /** Exceeds the delay after which a resolution is repeated. */
   private static final int RECENT_DELETION_SECONDS = 600;
 
-  /** For how long one recipient that fails may delay the evaluations of rules. */
-  private static final int MAX_STALLED_SECONDS = 3_600;
-
-  /** The same for a recipient that its rule no longer has. */
-  private static final int MAX_REMOVED_STALLED_SECONDS = 60;
-
   private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
   private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
   private final RuleIndex index = new RuleIndex();
@@ -183,20 +177,12 @@ public final class RuleSet {
   }
 
   /**
-   * Returns whether the evaluations of {@code rule} wait for space in the outbox. Without a
-   * timeout, or until its window overflows, one dead recipient would suppress the alerts of the
-   * others.
+   * Returns whether the evaluations of {@code rule} wait for space in the outbox. A window that
+   * overflows would skip them, so the wait ends before that.
    */
   boolean awaitsDeliveries(RuleState rule) {
     return stateVersion >= 4
-        && outbox
-            .findFullBacklog(rule.environmentName(), rule.rule().id())
-            .filter(backlog ->
-                backlog.stalledSeconds()
-                    < (hasRecipient(backlog.oldest())
-                        ? MAX_STALLED_SECONDS
-                        : MAX_REMOVED_STALLED_SECONDS))
-            .isPresent()
+        && outbox.isFullFor(rule.environmentName(), rule.rule())
         && rule.alerts().stream().noneMatch(alert -> alert.window().isNearlyFull());
   }
 

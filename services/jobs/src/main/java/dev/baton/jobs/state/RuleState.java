@@ -411,7 +411,7 @@ final class RuleState {
         new RuleStatus.Detail(
             getEvaluationState(covered, nowSecond),
             awaitsDeliveries
-                ? "its evaluations wait until the environment's recipients accept their notifications, for up to an hour after the oldest began to fail; repair or remove the recipients of the rules with the warning notifications_delayed"
+                ? "its evaluations wait until the environment's recipients accept their notifications; repair or remove the recipients of the rules with the warning notifications_delayed"
                 : findProblem(nowSecond),
             streamIncidents()
                 .flatMap(incident -> Stream.ofNullable(incident.source().group()))

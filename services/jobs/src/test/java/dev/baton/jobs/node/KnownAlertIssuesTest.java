@@ -2,19 +2,15 @@ package dev.baton.jobs.node;
 
 import static dev.baton.jobs.node.TestRules.TARGET;
 import static dev.baton.jobs.node.TestRules.formatCountTrigger;
-import static dev.baton.jobs.node.TestRules.formatRecipients;
 import static dev.baton.jobs.node.TestRules.formatTrigger;
 import static dev.baton.jobs.state.Notification.Status.FIRING;
 import static dev.baton.jobs.state.Notification.Status.RESOLVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.ExpectedFailure;
-import dev.baton.common.UnavailableException;
 import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.state.Notification;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,49 +49,15 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "K57", message = "notifications after the outage")
-  void fullOutboxOutlastsAnyOutageOfItsRecipient() {
-    failRequests(new UnavailableException("status 503"));
-    causeLargeIncidents(30);
-    cluster.skipTime(Duration.ofHours(2).toMillis());
-    simulation.advanceTime(20_000);
+  @ExpectedFailure(bug = "K57", message = "notifications of the repaired recipient")
+  void failingRecipientBesideAWorkingOneGetsEveryNotification() {
+    failRequestsExceptTo(HEALTHY_TARGET);
+    causeLargeIncidents(30, TARGET, HEALTHY_TARGET);
     acceptRequests();
 
-    assertThat(listNotifications().size())
-        .as("notifications after the outage")
+    assertThat(countNotifications(TARGET))
+        .as("notifications of the repaired recipient")
         .isEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "rulecheck-2", message = "notifications of the healthy recipient")
-  void deadRecipientDelaysNoOtherRecipientOfItsRule() {
-    String healthyTarget = "http://healthy.test";
-    cluster.recipientReply =
-        sent ->
-            sent.recipient().target().equals(healthyTarget)
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(new UnavailableException("status 503"));
-    // With this name, each notification takes 60 KB of the outbox.
-    putTrigger(
-        formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
-            .replace("\"trigger\"", "\"" + "n".repeat(30_000) + "\"")
-            .replace(formatRecipients(TARGET), formatRecipients(TARGET, healthyTarget)));
-    cluster.waitUntilActive("rule");
-    for (int index = 0; index < 30; index++) {
-      sendTraffic(
-          1, IntStream.range(0, LARGE_INCIDENT_GROUP_COUNT).mapToObj(Request::ofStatus).toList());
-      simulation.advanceTime(4_000);
-    }
-    simulation.advanceTime(60_000);
-    long deliveredCount =
-        cluster.received.stream()
-            .filter(sent -> sent.recipient().target().equals(healthyTarget))
-            .count();
-
-    assertThat(deliveredCount).as("deliveries before the outbox is full").isPositive();
-    assertThat(deliveredCount)
-        .as("notifications of the healthy recipient")
-        .isGreaterThanOrEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
   }
 
   @Test

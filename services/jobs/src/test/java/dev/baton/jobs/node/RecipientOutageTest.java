@@ -1,6 +1,9 @@
 package dev.baton.jobs.node;
 
+import static dev.baton.jobs.node.TestRules.TARGET;
 import static dev.baton.jobs.node.TestRules.formatCountTrigger;
+import static dev.baton.jobs.node.TestRules.formatRecipients;
+import static dev.baton.jobs.node.TestRules.formatTrigger;
 import static dev.baton.jobs.state.Notification.Status.FIRING;
 import static dev.baton.jobs.state.Notification.Status.RESOLVED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +12,7 @@ import dev.baton.common.ConflictException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.UnavailableException;
 import dev.baton.jobs.TestEvents;
+import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.Notification;
 import java.time.Duration;
@@ -112,6 +116,82 @@ class RecipientOutageTest extends SingleRuleFixture {
     assertThat(listNotifications()).hasSize(60 * LARGE_INCIDENT_GROUP_COUNT);
     assertThat(problem).contains("recipients accept");
     assertThat(listWarningCodes()).isEmpty();
+  }
+
+  @Test
+  void fullOutboxOutlastsAnyOutageOfItsRecipient() {
+    failRequests(new UnavailableException("status 503"));
+    causeLargeIncidents(30);
+    cluster.skipTime(Duration.ofHours(2).toMillis());
+    simulation.advanceTime(20_000);
+    acceptRequests();
+
+    assertThat(listNotifications().size())
+        .as("notifications after the outage")
+        .isEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
+  }
+
+  @Test
+  void deadRecipientDelaysNoOtherRecipientOfItsRule() {
+    String healthyTarget = "http://healthy.test";
+    cluster.recipientReply =
+        sent ->
+            sent.recipient().target().equals(healthyTarget)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new UnavailableException("status 503"));
+    // With this name, each notification takes 60 KB of the outbox.
+    putTrigger(
+        formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
+            .replace("\"trigger\"", "\"" + "n".repeat(30_000) + "\"")
+            .replace(formatRecipients(TARGET), formatRecipients(TARGET, healthyTarget)));
+    cluster.waitUntilActive("rule");
+    for (int index = 0; index < 30; index++) {
+      sendTraffic(
+          1, IntStream.range(0, LARGE_INCIDENT_GROUP_COUNT).mapToObj(Request::ofStatus).toList());
+      simulation.advanceTime(4_000);
+    }
+    simulation.advanceTime(60_000);
+    long deliveredCount =
+        cluster.received.stream()
+            .filter(sent -> sent.recipient().target().equals(healthyTarget))
+            .count();
+
+    assertThat(deliveredCount).as("deliveries before the outbox is full").isPositive();
+    assertThat(deliveredCount)
+        .as("notifications of the healthy recipient")
+        .isGreaterThanOrEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
+  }
+
+  @Test
+  void catchUpBesideADeadRecipientDropsNothingOfAWorkingOne() {
+    failRequestsExceptTo(HEALTHY_TARGET);
+    causeLargeIncidents(30, TARGET, HEALTHY_TARGET);
+    stopNodes();
+    sendLargeIncidents(60);
+    startNodes();
+    simulation.advanceTime(120_000);
+
+    assertThat(countNotifications(HEALTHY_TARGET)).isEqualTo(180 * LARGE_INCIDENT_GROUP_COUNT);
+  }
+
+  @Test
+  void oldFailureOfAnotherRuleEndsNoWait() {
+    failRequestsExceptTo(HEALTHY_TARGET);
+    cluster.putRule("other", TriggerSpec.class, formatCountTrigger("<", 1, 1));
+    simulation.advanceTime(10_000);
+    cluster.skipTime(Duration.ofHours(2).toMillis());
+    causeLargeIncidents(0, HEALTHY_TARGET);
+    stopNodes();
+    sendLargeIncidents(60);
+    cluster.recipientReply =
+        sent ->
+            sent.recipient().target().equals(HEALTHY_TARGET)
+                ? CompletableFuture.runAsync(() -> {}, task -> simulation.schedule(1_000, task))
+                : CompletableFuture.failedFuture(new UnavailableException("status 503"));
+    startNodes();
+    simulation.advanceTime(300_000);
+
+    assertThat(countNotifications(HEALTHY_TARGET)).isEqualTo(120 * LARGE_INCIDENT_GROUP_COUNT);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.baton.jobs.node.SimulatedJobCluster.NODE_NAMES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.Json;
+import dev.baton.common.UnavailableException;
 import dev.baton.jobs.TestEvents.Request;
 import dev.baton.jobs.rule.TriggerSpec;
 import dev.baton.jobs.state.Notification;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 /** A simulated cluster whose one rule has the ID "rule". */
 abstract class SingleRuleFixture {
   static final int LARGE_INCIDENT_GROUP_COUNT = 10;
+  static final String HEALTHY_TARGET = "http://healthy.test";
 
   final Simulation simulation = new Simulation(1);
   final SimulatedJobCluster cluster = new SimulatedJobCluster(simulation);
@@ -76,17 +78,44 @@ abstract class SingleRuleFixture {
 
   /** Returns the trigger, each of whose notifications takes 60 KB of the outbox. */
   String causeLargeIncidents(int incidentCount) {
+    return causeLargeIncidents(incidentCount, TestRules.TARGET);
+  }
+
+  String causeLargeIncidents(int incidentCount, String... targets) {
     String trigger =
         TestRules.formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
-            .replace("\"trigger\"", "\"" + "n".repeat(30_000) + "\"");
+            .replace("\"trigger\"", "\"" + "n".repeat(30_000) + "\"")
+            .replace(
+                TestRules.formatRecipients(TestRules.TARGET), TestRules.formatRecipients(targets));
     putTrigger(trigger);
     cluster.waitUntilActive("rule");
+    sendLargeIncidents(incidentCount);
+    return trigger;
+  }
+
+  void sendLargeIncidents(int incidentCount) {
     for (int index = 0; index < incidentCount; index++) {
       cluster.sendEvents(
           0, IntStream.range(0, LARGE_INCIDENT_GROUP_COUNT).mapToObj(Request::ofStatus).toList());
       simulation.advanceTime(5_000);
     }
-    return trigger;
+  }
+
+  /** Ignores repeats. */
+  long countNotifications(String target) {
+    return cluster.received.stream()
+        .filter(sent -> sent.recipient().target().equals(target))
+        .map(Notification::id)
+        .distinct()
+        .count();
+  }
+
+  void failRequestsExceptTo(String target) {
+    cluster.recipientReply =
+        sent ->
+            sent.recipient().target().equals(target)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new UnavailableException("status 503"));
   }
 
   void failRequests(RuntimeException failure) {
