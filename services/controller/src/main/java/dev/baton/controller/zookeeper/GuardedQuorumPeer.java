@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.IOUtils;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
@@ -76,13 +75,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setZKDatabase(ZKDatabase stockDatabase) {
-    ZKDatabase guarded =
-        new ZKDatabase(storage) {
-          @Override
-          public DataTree createDataTree() {
-            return new GuardedTree();
-          }
-        };
+    ZKDatabase guarded = new GuardedDatabase(storage);
     super.setZKDatabase(guarded);
     database = guarded;
   }

@@ -127,11 +127,37 @@ class DurableSnapshotLogTest {
     assertThat(stateFile.getState().synced().snapshotZxid()).isEqualTo(expectedZxid);
   }
 
-  private static Request createNode(DurableSnapshotLog log, String path, int zxid)
+  /** ZooKeeper refuses a gap inside an epoch, and overlooks one at the start of an epoch. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, (1L << 32) + 1})
+  void replayCachesTheTransactionThatTheCommitThreadHasOnlyApplied(
+      long appliedZxid, @TempDir Path directory) throws IOException {
+    MemberDisk disk = new MemberDisk(directory, 0);
+    DurableSnapshotLog log =
+        new DurableSnapshotLog(directory, disk.openStateFile(disk.verifyFiles()));
+    ZKDatabase database = new GuardedDatabase(log);
+    Request cached = createNode(log, "/cached", 1);
+    Request applied = createNode(log, "/applied", appliedZxid);
+    createNode(log, "/logged", appliedZxid + 1);
+    database.processTxn(cached.getHdr(), cached.getTxn(), null);
+    database.addCommittedProposal(cached);
+    database.processTxn(applied.getHdr(), applied.getTxn(), null);
+
+    database.fastForwardDataBase();
+    database.addCommittedProposal(applied);
+
+    assertThat(database.getCommittedLog())
+        .map(proposal -> proposal.getZxid())
+        .containsExactly(1L, appliedZxid, appliedZxid + 1);
+    log.close();
+  }
+
+  private static Request createNode(DurableSnapshotLog log, String path, long zxid)
       throws IOException {
-    TxnHeader header = new TxnHeader(1, zxid, zxid, 0, ZooDefs.OpCode.create);
-    CreateTxn creation = new CreateTxn(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, zxid);
-    Request request = new Request(1, zxid, ZooDefs.OpCode.create, header, creation, zxid);
+    TxnHeader header = new TxnHeader(1, (int) zxid, zxid, 0, ZooDefs.OpCode.create);
+    CreateTxn creation =
+        new CreateTxn(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, (int) zxid);
+    Request request = new Request(1, (int) zxid, ZooDefs.OpCode.create, header, creation, zxid);
     log.append(request);
     log.commit();
     return request;
