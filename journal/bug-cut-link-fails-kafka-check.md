@@ -12,4 +12,5 @@ failure stayed visible for 8 s, which was enough to pause a switch.
 
 **Test.** The end of `SlowBrokerTest`.
 
-**Open (netcheck-2).** A model testing network fixes saw one timed-out admin call fail `reachability` in two of three cuts of one link. `KafkaHealthTest` shows it as an expected failure.
+**netcheck-2.** A model testing network fixes saw one timed-out admin call fail `reachability` in two of three cuts of one link. The client sends such a call to any broker, also to the hidden one.
+A round that times out now starts again once. A cluster that does not answer at all therefore fails the check after 5 s instead of 2.5 s; evacuations use their own probes. `KafkaHealthTest` was an expected failure.

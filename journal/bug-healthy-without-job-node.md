@@ -4,6 +4,9 @@
 
 **Cause.** The status names registered nodes that are down, and nothing asked whether a job node is registered.
 
-**Fix.** The status has a warning then. It is no problem, because a cluster without rules may run without job nodes, and the controller does not read the rules.
+**Fix.** The first fix added only a warning, because a cluster without rules may run without job nodes. Controllers now also count the stored rules (`StoredRules`), and rules without a job node are a problem.
+The rules of a deleted environment do not count. Those of a deleted dataset do, until a job node removes them.
 
-**Test.** `ClusterStatusTest.namesTheLackOfAJobNode`. The status is still healthy if rules exist, so `ruleWithoutAJobNodeIsAProblem` is expected to fail.
+**Cost.** Each controller watches the table of rules, of which it keeps only counts.
+
+**Tests.** `ClusterStatusTest.namesTheLackOfAJobNode`, and `ruleWithoutAJobNodeIsAProblem`, which was an expected failure.

@@ -4,8 +4,12 @@
 
 **Cause.** A bucket was 1/60 of the range, 5 s by default, so it had one export of one series.
 
-**Fix.** For `SUM` and `RATE_SUM`, the console searches for one data point with the column, and then uses buckets of whole minutes.
+**Fix.** For `SUM` and `RATE_SUM`, the first fix searched for one data point with the column, and then used buckets of whole minutes. That stayed wrong for intervals such as 45 s or 5 minutes.
+The console now measures the intervals of the series in the latest 200 points, follows the rarest of them up to a day back, and takes a common multiple (`export-interval.js`). Irregular series are ignored.
+If the common multiple is over four times the longest interval, as for 47 s and a minute, it takes the longest, so that the chart keeps several buckets.
 
-**Cost.** One search every 30 s for each such chart. An export interval that does not divide a minute still needs a longer range, or the API's `granularity`.
+**Cost.** Two searches every 30 s for each such chart, and one for the sum of another column.
 
-**Test.** `CustomerConsoleIT`.
+**Open.** A slow series that has none of those 200 points is not noticed. Only a scan of all points finds every interval, and no request returns them. The latest 1,000 would only move the limit.
+
+**Tests.** `CustomerConsoleIT.drawsTheSumOfAMetricInWholeMinutes` and `bucketsOfAMetricHaveEquallyManyExports`. `bucketsOfAMetricSuitARareSeriesBehindManyNewerPoints` is expected to fail.

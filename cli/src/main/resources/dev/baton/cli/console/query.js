@@ -1,5 +1,6 @@
 // A query as the address and the dashboards store it, and its requests.
 import { callApi, parseJson, parseShallowJson } from "./api.js";
+import { computeCommonInterval, groupBySeries, listAttributes } from "./export-interval.js";
 import { describeFilters } from "./filter-text.js";
 import { formatDateTimeSeconds } from "./format.js";
 
@@ -15,10 +16,14 @@ export const RANGE_LABELS = {
   604800: "Last 7 days",
 };
 const BUCKET_COUNT = 60;
-/** The SDKs' default export interval, and a multiple of the other usual ones. */
-const METRIC_BUCKET_SECONDS = 60;
+const METRIC_SAMPLE_COUNT = 200;
+const SERIES_SAMPLE_COUNT = 10;
+/** As far as a query looks for a previous point. */
+const SERIES_LOOKBACK_SECONDS = 86400;
+/** Leaves room in the API's 100 for two more. */
+const MAX_SAMPLE_FILTER_COUNT = 98;
 const METRIC_CHECK_LIFETIME_MS = 30_000;
-/** By dataset, column and range: `{ isMetric, timeMs }`. */
+/** By dataset, column, filters and range: `{ intervalSeconds, timeMs }`. */
 const metricChecks = new Map();
 /** The answer, its results, a row, and its data. */
 const ROW_DATA_DEPTH = 4;
@@ -93,22 +98,44 @@ export function describeRange({ time_range, end_time }) {
 /** A bucket of a metric's sum must have equally many exports of each series. */
 async function selectGranularity(query, nowMs, signal) {
   const seconds = Math.ceil(query.time_range / BUCKET_COUNT);
-  const metricSeconds = Math.ceil(seconds / METRIC_BUCKET_SECONDS) * METRIC_BUCKET_SECONDS;
-  const needsCheck = query.op.endsWith("SUM") && query.column && metricSeconds !== seconds;
-  return needsCheck && (await isMetricColumn(query, nowMs, signal)) ? metricSeconds : seconds;
+  if (!query.op.endsWith("SUM") || !query.column) {
+    return seconds;
+  }
+  const { dataset, column, filters, time_range, end_time } = query;
+  const key = JSON.stringify([dataset, column, filters, time_range, end_time]);
+  if (!(nowMs - metricChecks.get(key)?.timeMs < METRIC_CHECK_LIFETIME_MS)) {
+    const intervalSeconds = await loadExportInterval(query, nowMs, signal);
+    metricChecks.set(key, { intervalSeconds, timeMs: nowMs });
+  }
+  const { intervalSeconds } = metricChecks.get(key);
+  return Math.ceil(seconds / intervalSeconds) * intervalSeconds;
 }
 
-async function isMetricColumn(query, nowMs, signal) {
-  const key = JSON.stringify([query.dataset, query.column, query.time_range, query.end_time]);
-  if (!(nowMs - metricChecks.get(key)?.timeMs < METRIC_CHECK_LIFETIME_MS)) {
+/** Returns 1 if the column is no metric. */
+async function loadExportInterval(query, nowMs, signal) {
+  const loadSeries = async (sample) => {
     const filters = [
       { column: "meta.signal_type", op: "=", value: "metric" },
       { column: query.column, op: "exists" },
+      ...sample.filters.slice(0, MAX_SAMPLE_FILTER_COUNT),
     ];
-    const { events } = await loadEvents({ ...query, filters, event_limit: 1 }, nowMs, signal);
-    metricChecks.set(key, { isMetric: events.length > 0, timeMs: nowMs });
+    const { events } = await loadEvents({ ...query, ...sample, filters }, nowMs, signal);
+    return groupBySeries(events, query.column);
+  };
+  const seriesList = await loadSeries({ filters: query.filters, event_limit: METRIC_SAMPLE_COUNT });
+  if (seriesList.length === 0) {
+    return 1;
   }
-  return metricChecks.get(key).isMetric;
+  // The sample may have one point of a series, so the rarest one is followed further back.
+  const [point] = seriesList.toSorted((left, right) => left.length - right.length)[0];
+  const histories = await loadSeries({
+    filters: listAttributes(point, query.column)
+      .filter(([, value]) => typeof value === "string" || Number.isSafeInteger(value))
+      .map(([column, value]) => ({ column, op: "=", value })),
+    time_range: query.time_range + SERIES_LOOKBACK_SECONDS,
+    event_limit: SERIES_SAMPLE_COUNT,
+  });
+  return computeCommonInterval([...seriesList, ...histories]);
 }
 
 /** Adds `sources` to each result, because a filter compares an array or object as its text. */

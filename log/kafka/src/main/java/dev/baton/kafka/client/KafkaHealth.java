@@ -30,6 +30,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** One round of checks that a Kafka cluster can keep the promises. It blocks. */
 final class KafkaHealth {
@@ -53,22 +54,13 @@ final class KafkaHealth {
   /** The first round also creates the topic, which takes too long to wait for the first handoff. */
   List<HealthCheck> runChecks() {
     try {
-      Collection<Node> brokers = awaitReply(KafkaCalls.describeAllBrokers(admin).nodes());
-      boolean hasZones = checkZones(brokers);
-      if (hasZones) {
-        topic.prepareTopic(admin);
+      try {
+        addChecks();
+      } catch (TimeoutException _) {
+        // The client sends some calls to any broker, which may be behind a cut link.
+        checks.clear();
+        addChecks();
       }
-      List<BrokerDisk> disks = BrokerDisk.describeDisks(admin, topic.getName());
-      if (hasZones) {
-        checkReplicas(brokers, hasQuorum(brokers, disks));
-        if (checkSegmentEnds()) {
-          checkTopicSettings();
-        }
-      }
-      checkBrokers(brokers.stream().filter(broker -> !broker.isFenced()).map(Node::id).toList());
-      disks.stream()
-          .min(Comparator.comparingLong(BrokerDisk::getBytesAboveReserve))
-          .ifPresent(this::checkFreeSpace);
     } catch (LogMismatchException e) {
       checks.add(
           new HealthCheck(
@@ -87,6 +79,25 @@ final class KafkaHealth {
                   + "."));
     }
     return checks;
+  }
+
+  private void addChecks() {
+    Collection<Node> brokers = awaitReply(KafkaCalls.describeAllBrokers(admin).nodes());
+    boolean hasZones = checkZones(brokers);
+    if (hasZones) {
+      topic.prepareTopic(admin);
+    }
+    List<BrokerDisk> disks = BrokerDisk.describeDisks(admin, topic.getName());
+    if (hasZones) {
+      checkReplicas(brokers, hasQuorum(brokers, disks));
+      if (checkSegmentEnds()) {
+        checkTopicSettings();
+      }
+    }
+    checkBrokers(brokers.stream().filter(broker -> !broker.isFenced()).map(Node::id).toList());
+    disks.stream()
+        .min(Comparator.comparingLong(BrokerDisk::getBytesAboveReserve))
+        .ifPresent(this::checkFreeSpace);
   }
 
   private boolean checkZones(Collection<Node> brokers) {

@@ -3,7 +3,6 @@ package dev.baton.kafka.client;
 import static org.apache.kafka.common.KafkaFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.kafka.metadata.SegmentTable;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.metadata.InMemoryMetadataStore;
@@ -15,7 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -41,10 +40,9 @@ class KafkaHealthTest {
   private final InMemoryMetadataStore metadata = new InMemoryMetadataStore();
   private final LogTopic topic =
       new LogTopic("blue", metadata, new ClusterSettings("test", 1, 0, "blue"));
-  private final AtomicBoolean isTimeoutPending = new AtomicBoolean();
+  private final AtomicInteger pendingTimeoutCount = new AtomicInteger();
 
   @Test
-  @ExpectedFailure(bug = "netcheck-2", message = "the failed checks after one timeout.*listNodes")
   void oneTimedOutCallFailsNoCheck() {
     metadata
         .updateEntry(
@@ -54,9 +52,13 @@ class KafkaHealthTest {
         .join();
     assertThat(listFailedChecks()).as("the failed checks without a timeout").isEmpty();
 
-    isTimeoutPending.set(true);
+    pendingTimeoutCount.set(1);
 
     assertThat(listFailedChecks()).as("the failed checks after one timeout").isEmpty();
+
+    pendingTimeoutCount.set(2);
+
+    assertThat(listFailedChecks()).extracting(HealthCheck::name).containsExactly("reachability");
   }
 
   private List<HealthCheck> listFailedChecks() {
@@ -97,7 +99,7 @@ class KafkaHealthTest {
 
   private KafkaFuture<List<Node>> listNodes() {
     KafkaFutureImpl<List<Node>> reply = new KafkaFutureImpl<>();
-    if (isTimeoutPending.getAndSet(false)) {
+    if (pendingTimeoutCount.getAndDecrement() > 0) {
       reply.completeExceptionally(new TimeoutException("Call(callName=listNodes) timed out"));
     } else {
       reply.complete(BROKERS);

@@ -10,6 +10,7 @@ import dev.baton.controller.switching.SwitchView;
 import dev.baton.metadata.registry.Role;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -39,6 +40,10 @@ public record ClusterStatus(
     List<PartitionView> partitions,
     List<PartitionView> systemPartitions) {
 
+  /** A cluster without rules needs none. */
+  private static final String NO_JOB_NODE_WARNING =
+      "no job node is registered, so no trigger or SLO is evaluated; start one";
+
   /** The mean rate of an environment over the last 10 s. */
   public record EnvironmentRate(String name, long eventsPerSecond, int writePartitionCount) {}
 
@@ -52,7 +57,10 @@ public record ClusterStatus(
       SwitchHistory history,
       List<AuditArchive> archives,
       Predicate<String> isInactiveConsumer,
-      ToLongFunction<String> outageDurationsMs) {
+      ToLongFunction<String> outageDurationsMs,
+      IntSupplier countRules) {
+    boolean hasJobNode = !snapshot.listNodes(Role.JOB).isEmpty();
+    int unevaluatedRuleCount = hasJobNode ? 0 : countRules.getAsInt();
     OutageAdvisor advisor = new OutageAdvisor(snapshot, outageDurationsMs);
     AuditReport audit = AuditReport.of(snapshot.routes().values(), archives, snapshot.consumers());
     List<PartitionView> partitions =
@@ -83,6 +91,7 @@ public record ClusterStatus(
             .addLogClusters(logClusters)
             .addEvacuations(partitions, logClusters)
             .addNodes(nodes)
+            .addUnevaluatedRules(unevaluatedRuleCount)
             .addConsumers(consumers, isInactiveConsumer, advisor)
             .addSwitch(history)
             .addSettings(snapshot.settings())
@@ -92,7 +101,9 @@ public record ClusterStatus(
         problems,
         Stream.concat(
                 listFallbackWarnings(partitions, logClusters).stream(),
-                describeMissingJobNode(snapshot))
+                hasJobNode || unevaluatedRuleCount > 0
+                    ? Stream.empty()
+                    : Stream.of(NO_JOB_NODE_WARNING))
             .toList(),
         snapshot.settings().resolveFeatureLevel(),
         FeatureGate.SUPPORTED_LEVEL,
@@ -113,13 +124,6 @@ public record ClusterStatus(
         consumers,
         partitions.stream().filter(view -> snapshot.isDataPartition(view.partition())).toList(),
         partitions.stream().filter(view -> !snapshot.isDataPartition(view.partition())).toList());
-  }
-
-  /** A cluster without rules needs none. */
-  private static Stream<String> describeMissingJobNode(ClusterSnapshot snapshot) {
-    return snapshot.listNodes(Role.JOB).isEmpty()
-        ? Stream.of("no job node is registered, so no trigger or SLO is evaluated; start one")
-        : Stream.empty();
   }
 
   private static List<String> listFallbackWarnings(

@@ -141,6 +141,15 @@ final class ProblemList {
     return this;
   }
 
+  ProblemList addUnevaluatedRules(int ruleCount) {
+    if (ruleCount > 0) {
+      problems.add(
+          "no job node is registered, so %d triggers and SLOs are not evaluated; start one"
+              .formatted(ruleCount));
+    }
+    return this;
+  }
+
   ProblemList addConsumers(
       List<ConsumerView> consumers, Predicate<String> isInactive, OutageAdvisor advisor) {
     for (ConsumerView consumer : consumers) {

@@ -24,6 +24,7 @@ public final class StatusReporter {
   private final Supplier<Versioned<SwitchHistory>> history;
   private final LogClusterMonitor logClusters;
   private final TableCache<AuditArchive> archives;
+  private final StoredRules rules;
   private final Map<String, Long> commitTimesMs = new ConcurrentHashMap<>();
 
   /** Blocks until the caches have loaded. */
@@ -36,6 +37,7 @@ public final class StatusReporter {
     this.observer = observer;
     this.history = history;
     this.archives = cluster.awaitTable(AuditArchive.TABLE);
+    this.rules = new StoredRules(cluster.metadata());
     TableCache<ConsumerProgress> consumers = cluster.awaitTable(Tables.CONSUMERS);
     consumers.addListener(key ->
         commitTimesMs.compute(
@@ -53,7 +55,8 @@ public final class StatusReporter {
         history.get().value(),
         archives.listValues(),
         this::isInactive,
-        logClusters::measureOutageMs);
+        logClusters::measureOutageMs,
+        rules::countRules);
   }
 
   /** Users' consumers are not polled, so only their commits show that they run. */

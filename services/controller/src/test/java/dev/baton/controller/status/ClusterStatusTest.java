@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.common.Endpoint;
-import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
+import dev.baton.common.Versioned;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.WriterMoveDetector;
@@ -16,9 +15,10 @@ import dev.baton.log.Position;
 import dev.baton.log.route.Departure;
 import dev.baton.log.route.Route;
 import dev.baton.log.segment.HealthCheck;
-import dev.baton.metadata.Table;
+import dev.baton.metadata.Change;
 import dev.baton.metadata.registry.ConsumerProgress;
 import dev.baton.metadata.registry.ConsumerRegistration;
+import dev.baton.metadata.registry.Deletion;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
@@ -80,7 +80,6 @@ class ClusterStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "runbook-2", message = "problems with a rule and no job node")
   void ruleWithoutAJobNodeIsAProblem() {
     // This module does not depend on the jobs' RuleGroup, so the entry is written as JSON.
     String ruleGroup =
@@ -90,16 +89,23 @@ class ClusterStatusTest {
            "spec": {"trigger": {"name": "errors", "query": {"time_range": 60}, "frequency": 60,
              "threshold": {"op": ">", "value": 0}, "disabled": false, "recipients": []}}}]}
         """;
-    cluster.putEntry(
-        new Table<>("rule-groups", JsonNode.class, 1024),
-        "1-0",
-        Json.parse(ruleGroup.getBytes(UTF_8), JsonNode.class));
+    cluster
+        .metadata
+        .commit(
+            List.of(
+                new Change.Put(
+                    StoredRules.TABLE, "1-0", Versioned.ABSENT, ruleGroup.getBytes(UTF_8))))
+        .join();
     assertThat(getStatus().problems()).isEmpty();
     cluster.nodes.remove("job-1");
 
     assertThat(getStatus().problems())
         .as("problems with a rule and no job node")
         .anyMatch(problem -> problem.contains("job node"));
+
+    cluster.putEntry(Tables.DELETIONS, "1", new Deletion(1, "shop", null, Map.of(), 1, null));
+
+    assertThat(getStatus().problems()).as("problems after the environment's deletion").isEmpty();
   }
 
   @Test
@@ -256,6 +262,7 @@ class ClusterStatusTest {
         SwitchHistory.EMPTY.value(),
         List.of(),
         _ -> true,
-        _ -> outageMs);
+        _ -> outageMs,
+        new StoredRules(cluster.metadata)::countRules);
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.cli.local.LocalOptions;
 import dev.baton.client.ApiClient;
 import dev.baton.client.ClusterFile;
 import dev.baton.common.Conditions;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.testing.harness.Browser;
@@ -487,6 +488,29 @@ class CustomerConsoleIT {
   }
 
   @Test
+  void bucketsOfAMetricHaveEquallyManyExports() {
+    sendGaugePoints("seconds45", "a", 45, 8);
+    sendGaugePoints("seconds300", "a", 300, 3);
+    sendGaugePoints("seconds47", "a", 47, 8);
+    sendGaugePoints("mixed", "a", 10, 30);
+    sendGaugePoints("mixed", "b", 300, 3);
+
+    assertThat(
+            Stream.of("seconds45", "seconds300", "seconds47", "mixed").map(this::loadGranularity))
+        .containsExactly("180", "300", "94", "300");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sdks-2", message = "expected: \"600\".*but was: \"60\"")
+  void bucketsOfAMetricSuitARareSeriesBehindManyNewerPoints() {
+    Instant end = Instant.now();
+    sendGaugePoints("memory", "fast", 1, 200, end);
+    sendGaugePoints("memory", "slow", 600, 3, end.minusSeconds(210));
+
+    assertThat(loadGranularity("memory")).isEqualTo("600");
+  }
+
+  @Test
   void doubleClickRemovesOnePanel() {
     browser.executeScript(
         "location.hash = 'dashboard=' + JSON.stringify({name: 'three', queries: [{}, {}, {}]})");
@@ -532,6 +556,47 @@ class CustomerConsoleIT {
     Deadline.after(TIMEOUT)
         .retryCall(
             () -> ingest.postIdempotent("/1/batch/" + ApiClient.encodeSegment(dataset), batch));
+  }
+
+  private void sendGaugePoints(String column, String host, int intervalSeconds, int pointCount) {
+    sendGaugePoints(column, host, intervalSeconds, pointCount, Instant.now());
+  }
+
+  /** Returns once the points are queryable. */
+  private void sendGaugePoints(
+      String column, String host, int intervalSeconds, int pointCount, Instant end) {
+    Map<String, ?> data = Map.of("meta.signal_type", "metric", "host", host, column, 500);
+    List<?> batch =
+        IntStream.range(0, pointCount)
+            .mapToObj(index ->
+                Instant.ofEpochSecond(end.getEpochSecond() - (long) index * intervalSeconds, 1))
+            .map(time -> Map.of("time", time.toString(), "data", data))
+            .toList();
+    ApiClient ingest = CLUSTER.client().connectRole(ClusterFile.INGEST, environment.ingestKey());
+    Deadline.after(TIMEOUT).retryCall(() -> ingest.postIdempotent("/1/batch/api", batch));
+    Map<String, ?> search =
+        Map.of(
+            "filters",
+            List.of(
+                Map.of("column", column, "op", "exists"),
+                Map.of("column", "host", "op", "=", "value", host)));
+    Conditions.waitUntil(
+        "the points are queryable",
+        TIMEOUT,
+        () -> !connectQuery().post("/1/search/api", search).path("events").isEmpty());
+  }
+
+  /** Returns the seconds in a bucket of the chart of the last 15 minutes. */
+  private String loadGranularity(String column) {
+    return String.valueOf(
+        browser.executeScript(
+            """
+            return import("/console/query.js")
+                .then(({applyQueryDefaults, loadAggregation}) => loadAggregation(
+                    applyQueryDefaults({op: "SUM", column: "%s", time_range: 900}), Date.now(), new AbortController().signal))
+                .then(({granularity}) => String(granularity))\
+            """
+                .formatted(column)));
   }
 
   private JsonNode readTriggerQuery() {
