@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.block.Block;
 import dev.baton.block.BlockBuilder;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Json;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,7 @@ class CompositeValuesTest {
       """;
 
   private final RowSelection rows = new RowSelection();
-  private final Block block = buildBlock();
+  private final Block block = buildBlock(ROWS);
 
   @ParameterizedTest
   @CsvSource(
@@ -89,6 +90,17 @@ class CompositeValuesTest {
     assertThat(aggregate.getValue().intValue()).isEqualTo(expectedCount);
   }
 
+  /** Python's encoder writes the first text, and JavaScript's the second. */
+  @Test
+  @ExpectedFailure(bug = "apps-2", message = "expected: 1.*but was: 2")
+  void countsSpellingsOfANestedNumberAsOneValue() {
+    Block spellings = buildBlock("v:[1e-05]\nv:[0.00001]");
+    Aggregate aggregate = new Aggregate(new Calculation(CalculationOperator.COUNT_DISTINCT, "v"));
+    rows.selectAll(spellings);
+    aggregate.addRows(spellings, rows);
+    assertThat(aggregate.getValue().intValue()).isEqualTo(1);
+  }
+
   @Test
   void listsDerivedFields() {
     Set<String> fields = new TreeSet<>();
@@ -105,11 +117,11 @@ class CompositeValuesTest {
             "tags.a JSON");
   }
 
-  private static Block buildBlock() {
+  private static Block buildBlock(String lines) {
     BlockBuilder builder = new BlockBuilder();
     byte[] dataset = "shop".getBytes(UTF_8);
     builder.setDataset(dataset, 0, dataset.length);
-    for (String row : ROWS.lines().toList()) {
+    for (String row : lines.lines().toList()) {
       builder.beginRow();
       builder.setTimeNs(1);
       for (String field : row.split(" \\| ", -1)) {

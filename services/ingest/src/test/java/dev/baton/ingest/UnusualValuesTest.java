@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.baton.block.Block;
 import dev.baton.common.Json;
+import dev.baton.ingest.decode.BodyDecoder;
+import dev.baton.ingest.decode.Compression;
 import dev.baton.ingest.events.EventsDecoder;
 import dev.baton.ingest.events.MessagePackDecoder;
 import dev.baton.ingest.otlp.OtlpJsonDecoder;
@@ -22,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that real clients send, and what is stored for them. */
 class UnusualValuesTest {
@@ -203,6 +207,33 @@ class UnusualValuesTest {
                 .getFirst()
                 .get("data"))
         .hasToString("{\"7\":\"/w==\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"0.0005", "-0.000000012345", "12345678.5", "10000000.0", "1.5", "1.0E300"})
+  void storesANestedDoubleWithoutANeedlessExponent(String text) {
+    Object batch = List.of(Map.of("data", Map.of("v", List.of(Double.parseDouble(text)))));
+    String record =
+        "{'attributes':[{'key':'v','value':{'arrayValue':{'values':[{'doubleValue':%s}]}}}]}"
+            .formatted(text);
+
+    assertThat(
+            readStoredText(new MessagePackDecoder(BATCH), TestEncodings.encodeMessagePack(batch)))
+        .isEqualTo("[" + text + "]");
+    assertThat(
+            readStoredText(
+                new OtlpJsonDecoder(Signal.LOGS),
+                TestBatches.toJsonBytes(wrapRecords(Signal.LOGS, "", record))))
+        .isEqualTo("[" + text + "]");
+  }
+
+  private static String readStoredText(BodyDecoder decoder, byte[] body) {
+    return Block.open(TestBatches.encodeBatch(decoder, Compression.NONE, body).payload())
+        .findColumns(new byte[] {'v'})
+        .getFirst()
+        .readDictionary()
+        .getString(0);
   }
 
   private static JsonNode decodeRecord(Signal signal, String members) {

@@ -6,6 +6,7 @@ import dev.baton.common.Json;
 import dev.baton.ingest.decode.BodyDecoder;
 import dev.baton.ingest.decode.EventSink;
 import dev.baton.ingest.decode.InvalidEventException;
+import dev.baton.ingest.decode.JsonDoubles;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.Rejections;
 import dev.baton.ingest.decode.Slice;
@@ -93,7 +94,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
             output.writeNumber(input.unpackLong());
           }
         }
-        case FLOAT -> output.writeNumber(input.unpackDouble());
+        case FLOAT -> JsonDoubles.writeDouble(output, input.unpackDouble());
         case STRING -> copyString();
         case BINARY -> {
           int length = input.unpackBinaryHeader();

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.baton.common.Json;
 import dev.baton.ingest.decode.EventSink;
 import dev.baton.ingest.decode.InvalidEventException;
+import dev.baton.ingest.decode.JsonDoubles;
 import dev.baton.ingest.decode.Limits;
 import dev.baton.ingest.decode.OutputBuffer;
 import dev.baton.ingest.decode.SizeLimitException;
@@ -92,7 +93,7 @@ final class NestedValueWriter {
       }
       case BOOL_VALUE -> json.writeBoolean(input.readVarint() != 0);
       case INT_VALUE -> json.writeNumber(input.readVarint());
-      case DOUBLE_VALUE -> json.writeNumber(input.readDouble());
+      case DOUBLE_VALUE -> JsonDoubles.writeDouble(json, input.readDouble());
       case ARRAY_VALUE, KVLIST_VALUE -> {
         Limits.checkNestingDepth(depth);
         int outerLimit = input.enterMessage();
