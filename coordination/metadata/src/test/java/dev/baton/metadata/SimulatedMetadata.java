@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +22,7 @@ public final class SimulatedMetadata {
 
   private static final long TIMEOUT_MS = 5_000;
   private static final long WATCH_RETRY_MS = 500;
+  private static final Backoff REFRESH_POLLS = new Backoff(10, 10);
 
   private final SimulatedNetwork network;
   private final InMemoryMetadataStore store = new InMemoryMetadataStore();
@@ -46,7 +48,7 @@ public final class SimulatedMetadata {
 
   private final class Client implements MetadataStore {
     private final SimulatedProcess process;
-    private final Map<String, TableCache<?>> caches = new HashMap<>();
+    private final Map<String, Watch<?>> watches = new HashMap<>();
 
     Client(SimulatedProcess process) {
       this.process = process;
@@ -64,7 +66,12 @@ public final class SimulatedMetadata {
 
     @Override
     public CompletableFuture<Void> refreshCaches() {
-      throw new UnsupportedOperationException("no simulated component refreshes its caches");
+      return network
+          .call(process, HOST, TIMEOUT_MS, () -> CompletableFuture.completedFuture(true))
+          .thenCompose(_ ->
+              watches.values().stream().allMatch(Watch::isCurrent)
+                  ? CompletableFuture.allOf()
+                  : awaitBackoff(REFRESH_POLLS, 1).thenCompose(_ -> refreshCaches()));
     }
 
     @Override
@@ -99,8 +106,9 @@ public final class SimulatedMetadata {
     public <T> CompletableFuture<TableCache<T>> watchTable(Table<T> table) {
       return CompletableFuture.completedFuture(
           (TableCache<T>)
-              caches.computeIfAbsent(
-                  table.name(), _ -> new Watch<>(process, store.watchTable(table).join()).cache));
+              watches.computeIfAbsent(
+                      table.name(), _ -> new Watch<>(process, store.watchTable(table).join()))
+                  .cache);
     }
   }
 
@@ -115,6 +123,10 @@ public final class SimulatedMetadata {
       this.source = source;
       source.addListener(this::sendEntry);
       isLoaded = true;
+    }
+
+    boolean isCurrent() {
+      return Set.copyOf(cache.listValues()).equals(Set.copyOf(source.listValues()));
     }
 
     private void sendEntry(String key) {

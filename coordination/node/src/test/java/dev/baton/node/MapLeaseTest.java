@@ -106,7 +106,12 @@ class MapLeaseTest {
 
     @Override
     public CompletableFuture<Lookup> findBatch(
-        int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+        int partition,
+        int environmentId,
+        BatchId id,
+        int eventCount,
+        long mapVersion,
+        long timeoutMs) {
       return new CompletableFuture<>();
     }
   }

@@ -157,10 +157,15 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
 
   @Override
   public CompletableFuture<Lookup> findBatch(
-      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+      int partition,
+      int environmentId,
+      BatchId id,
+      int eventCount,
+      long mapVersion,
+      long timeoutMs) {
     return submitBatch(
             partition,
-            new Batch(id, environmentId, 0, new byte[0]),
+            new Batch(id, environmentId, eventCount, new byte[0]),
             new MapCondition(mapVersion, true),
             timeoutMs)
         .copy();

@@ -45,6 +45,7 @@ final class VersionedBatch {
   private final Batch batch;
   private final Block block;
   private final List<String> hashesByCode;
+  private final int[] eventCountsByCode;
   private final Set<String> allHashes;
 
   /** Those of the batch's datasets, oldest first. */
@@ -59,6 +60,10 @@ final class VersionedBatch {
             .mapToObj(
                 code -> DatasetDeletion.hashName(DatasetFilter.foldName(names.getString(code))))
             .toList();
+    eventCountsByCode = new int[names.size()];
+    for (int code : block.datasetColumn().readCodes()) {
+      eventCountsByCode[code]++;
+    }
     allHashes = Set.copyOf(hashesByCode);
     deletions =
         allDeletions.stream()
@@ -79,7 +84,8 @@ final class VersionedBatch {
     List<Part> candidates = listPossibleParts();
     return Futures.collectAll(
             candidates.stream()
-                .map(part -> attempt.findBatch(batch.environmentId(), computeId(part)))
+                .map(part ->
+                    attempt.findBatch(batch.environmentId(), computeId(part), countEvents(part)))
                 .toList())
         .thenCompose(results -> {
           Set<String> missingHashes = new HashSet<>(allHashes);
@@ -219,5 +225,12 @@ final class VersionedBatch {
         batch.environmentId(),
         rows.cardinality(),
         BlockSubset.encodeRows(block, rows));
+  }
+
+  private int countEvents(Part part) {
+    return IntStream.range(0, eventCountsByCode.length)
+        .filter(code -> part.datasetHashes().contains(hashesByCode.get(code)))
+        .map(code -> eventCountsByCode[code])
+        .sum();
   }
 }

@@ -41,7 +41,16 @@ public final class ScriptedLog implements FencedLog {
 
   @Override
   public CompletableFuture<Lookup> findBatch(
-      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+      int partition,
+      int environmentId,
+      BatchId id,
+      int eventCount,
+      long mapVersion,
+      long timeoutMs) {
+    assertThat(appends)
+        .map(Append::batch)
+        .filteredOn(batch -> batch.id().equals(id))
+        .allMatch(batch -> batch.eventCount() == eventCount);
     // As a simplification, all partitions share one sequence, in which each append counts once.
     return CompletableFuture.completedFuture(
         IntStream.range(0, appends.size())

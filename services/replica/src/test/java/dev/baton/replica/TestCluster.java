@@ -179,6 +179,16 @@ public final class TestCluster implements RpcClient {
         .orElse(ReplicaGaps.NONE);
   }
 
+  /** Does what a writer does before it stores the resend of {@code batch}. */
+  public void recordReplacedBatch(int partition, SequenceRange batch) {
+    metadata
+        .updateEntry(
+            Tables.REPLICA_GAPS,
+            Integer.toString(partition),
+            current -> current.orElseThrow().addReplacedBatch(batch))
+        .join();
+  }
+
   public Checkpoint getLogStart(int partition) {
     return metadata
         .readEntry(Tables.RETENTION, Tables.SINGLETON_KEY)

@@ -6,6 +6,7 @@ import dev.baton.common.MemoryPool;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
 import dev.baton.log.format.BinaryFields;
 import dev.baton.log.state.DeduplicationWindow;
 import dev.baton.log.write.PartitionWriter;
@@ -32,6 +33,7 @@ final class AppendEndpoint {
   private final SupervisorContext host;
   private final RateLimits limits;
   private final IntFunction<Optional<PartitionAgent.Writing>> writers;
+  private final ReplacementRecorder replacements;
   private long unconfirmedBytes;
 
   AppendEndpoint(
@@ -41,6 +43,7 @@ final class AppendEndpoint {
     this.host = host;
     this.limits = limits;
     this.writers = writers;
+    this.replacements = new ReplacementRecorder(host);
   }
 
   /** Returns the cause and the remedy if {@code partition} refuses batches for lack of memory. */
@@ -112,6 +115,9 @@ final class AppendEndpoint {
     Batch batch = isLost ? request.batch().markReplacement() : request.batch();
     PartitionWriter writer = writing.writer();
     if (request.condition().isLookup()) {
+      if (isLost && isReplacementUnrecorded(writing, request)) {
+        return recordReplacement(writing, request);
+      }
       return writer
           .raiseFence(batch.environmentId(), request.condition().version())
           .thenCompose(_ ->
@@ -132,6 +138,9 @@ final class AppendEndpoint {
           "the environment's requests of the last 16 minutes have used its share of the deduplication window of partition %d; send fewer and larger batches"
               .formatted(request.partition()));
     }
+    if (isLost && isReplacementUnrecorded(writing, request)) {
+      return recordReplacement(writing, request);
+    }
     int byteCount = BinaryFields.measureBatch(batch);
     unconfirmedBytes += byteCount;
     CompletableFuture<Position> ack = writer.appendBatch(batch);
@@ -140,6 +149,34 @@ final class AppendEndpoint {
       writing.shares().chargeBatch(batch.environmentId());
     }
     return toReply(writing, ack.whenComplete((_, _) -> unconfirmedBytes -= byteCount));
+  }
+
+  private boolean isReplacementUnrecorded(PartitionAgent.Writing writing, AppendRequest request) {
+    ReplicaGaps gaps = getGaps(request);
+    long endSequence = writing.state().window().findEndSequence(request.batch().id());
+    return gaps.isBatchLost(endSequence) && !gaps.isBatchReplaced(endSequence);
+  }
+
+  /**
+   * Handles the resend of a lost batch once queries are certain to omit its first copy, whose files
+   * may be put back at any time. It declines instead of retrying, which would hold other batches.
+   */
+  private CompletableFuture<AppendReply> recordReplacement(
+      PartitionAgent.Writing writing, AppendRequest request) {
+    long endSequence = writing.state().window().findEndSequence(request.batch().id());
+    SequenceRange firstCopy =
+        new SequenceRange(endSequence - request.batch().eventCount(), endSequence);
+    return (host.metadata().isConnected()
+            ? replacements.recordBatch(request.partition(), firstCopy)
+            : CompletableFuture.allOf())
+        .thenCompose(_ ->
+            isReplacementUnrecorded(writing, request)
+                ? declineBatch(
+                    writing,
+                    AppendReply.Declined.Cause.THROTTLED,
+                    "this is the resend of a batch in a gap of partition %d, and cannot be recorded: the controllers have no quorum, or %d separate ranges were resent; start the controllers, or put the lost files back"
+                        .formatted(request.partition(), ReplicaGaps.MAX_REPLACED_RANGE_COUNT))
+                : handleBatch(writing, request));
   }
 
   private @Nullable String findRefusal(PartitionAgent.Writing writing, AppendRequest request) {

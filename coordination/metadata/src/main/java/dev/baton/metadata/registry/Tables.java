@@ -32,7 +32,7 @@ public final class Tables {
   /** By decimal partition; written by the controller leader. */
   public static final Table<Placement> PLACEMENTS = new Table<>("placements", Placement.class, 1);
 
-  /** By decimal partition; written by replicas from feature level 4. */
+  /** By decimal partition; written by replicas and writers from feature level 4. */
   public static final Table<ReplicaGaps> REPLICA_GAPS =
       new Table<>("replica-gaps", ReplicaGaps.class, 0);
 

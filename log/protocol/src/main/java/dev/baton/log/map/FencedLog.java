@@ -35,16 +35,24 @@ public interface FencedLog {
   CompletableFuture<Position> appendBatch(
       int partition, Batch batch, long mapVersion, long timeoutMs);
 
-  /** Durably raises the fence to {@code mapVersion}, and then looks for the batch {@code id}. */
+  /**
+   * Durably raises the fence to {@code mapVersion}, and then looks for the batch {@code id}, which
+   * has {@code eventCount} events. If it is lost, the caller is expected to store it again.
+   */
   CompletableFuture<Lookup> findBatch(
-      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs);
+      int partition,
+      int environmentId,
+      BatchId id,
+      int eventCount,
+      long mapVersion,
+      long timeoutMs);
 
   /**
    * Durably raises the fence to {@code mapVersion}, and completes with the partition's log time.
    */
   default CompletableFuture<Long> raiseFence(
       int partition, int environmentId, long mapVersion, long timeoutMs) {
-    return findBatch(partition, environmentId, new BatchId(0, 0), mapVersion, timeoutMs)
+    return findBatch(partition, environmentId, new BatchId(0, 0), 0, mapVersion, timeoutMs)
         .thenApply(Lookup::logTimeMs);
   }
 }

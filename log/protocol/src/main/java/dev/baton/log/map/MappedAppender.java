@@ -93,7 +93,11 @@ public final class MappedAppender {
       if (map.formerMaps().isEmpty()) {
         return appendToOwner(batch);
       }
-      return findInAny(map.listFormerOwners(batch.id()).stream(), batch.environmentId(), batch.id())
+      return findInAny(
+              map.listFormerOwners(batch.id()).stream(),
+              batch.environmentId(),
+              batch.id(),
+              batch.eventCount())
           .thenCompose(stored ->
               stored
                   .map(found -> CompletableFuture.completedFuture(found.ack()))
@@ -106,24 +110,33 @@ public final class MappedAppender {
     }
 
     /** Looks for the batch {@code id} in every partition that may have it. */
-    public CompletableFuture<Optional<StoredBatch>> findBatch(int environmentId, BatchId id) {
+    public CompletableFuture<Optional<StoredBatch>> findBatch(
+        int environmentId, BatchId id, int eventCount) {
       return findInAny(
           Stream.concat(Stream.of(map.selectOwner(id)), map.listFormerOwners(id).stream()),
           environmentId,
-          id);
+          id,
+          eventCount);
     }
 
     private CompletableFuture<Optional<StoredBatch>> findInAny(
-        Stream<Integer> partitions, int environmentId, BatchId id) {
+        Stream<Integer> partitions, int environmentId, BatchId id, int eventCount) {
       return Futures.collectAll(
-              partitions.map(partition -> findIn(partition, environmentId, id)).toList())
+              partitions
+                  .map(partition -> findIn(partition, environmentId, id, eventCount))
+                  .toList())
           .thenApply(results -> results.stream().flatMap(Optional::stream).findFirst());
     }
 
     private CompletableFuture<Optional<StoredBatch>> findIn(
-        int partition, int environmentId, BatchId id) {
+        int partition, int environmentId, BatchId id, int eventCount) {
       return log.findBatch(
-              partition, environmentId, id, map.version(), deadlineMs - loop.monotonicMs())
+              partition,
+              environmentId,
+              id,
+              eventCount,
+              map.version(),
+              deadlineMs - loop.monotonicMs())
           .thenApply(lookup -> {
             if (lookup.isLost()) {
               lostIds.add(id);

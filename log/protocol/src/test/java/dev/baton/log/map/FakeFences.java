@@ -20,7 +20,12 @@ public final class FakeFences implements FencedLog {
 
   @Override
   public CompletableFuture<Lookup> findBatch(
-      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
+      int partition,
+      int environmentId,
+      BatchId id,
+      int eventCount,
+      long mapVersion,
+      long timeoutMs) {
     return fences.merge(partition, mapVersion, Math::max) > mapVersion
         ? CompletableFuture.failedFuture(new StaleMapException())
         : CompletableFuture.completedFuture(

@@ -21,6 +21,7 @@ import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
 import dev.baton.metadata.registry.NodeInfo;
+import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Retention;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
@@ -51,7 +52,7 @@ public final class LogRestart {
   /** The tables that describe the log or hold positions in it. */
   private static final Pattern LOG_TABLE_NAMES =
       Pattern.compile(
-          "routes|route-confirmation|consumers|retention|recovery-starts|replica-gaps|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
+          "routes|route-confirmation|consumers|retention|recovery-starts|audit|switches|bookies|log-server-.*|(deleted-)?ledgers-.*|kafka-.*");
 
   /** More events than a partition can take in one second. */
   private static final long SEQUENCES_PER_EPOCH = 1L << 22;
@@ -98,7 +99,12 @@ public final class LogRestart {
           route.partition() < settings.partitionCount() ? epoch * SEQUENCES_PER_EPOCH : 0;
       starts.put(route.partition(), new Checkpoint(new Position(epoch, 0), sequence, 0));
     }
+    // A first copy stays omitted, because a replica or the backup has its resend.
+    Map<String, ReplicaGaps> gaps = new TreeMap<>(image.readTable(Tables.REPLICA_GAPS));
+    gaps.replaceAll(
+        (_, entry) -> new ReplicaGaps(List.of(), List.of(), List.of(), entry.replaced()));
     return image
+        .replaceTable(Tables.REPLICA_GAPS, gaps)
         .filterTables(LOG_TABLE_NAMES.asMatchPredicate().negate())
         .replaceTable(Tables.RETENTION, Map.of(Tables.SINGLETON_KEY, new Retention(starts)))
         .replaceTable(TABLE, Map.of(Tables.SINGLETON_KEY, plan))

@@ -12,6 +12,7 @@ import dev.baton.common.UnavailableException;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.SequenceRange;
 import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
@@ -26,6 +27,7 @@ import dev.baton.metadata.registry.Environment;
 import dev.baton.metadata.registry.LogCluster;
 import dev.baton.metadata.registry.NodeInfo;
 import dev.baton.metadata.registry.Placement;
+import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import java.io.IOException;
@@ -159,6 +161,27 @@ class RestoreTest {
             original.replaceTable(Tables.ROUTES, Map.of("0", abandoned)), target, RESTART);
 
     assertThat(readLogStart(restored).sequence()).isGreaterThan(end.sequence());
+  }
+
+  @Test
+  void discardingTheLogKeepsOnlyTheGapsThatWereResent() {
+    List<SequenceRange> resent = List.of(new SequenceRange(5, 10));
+    ReplicaGaps gaps =
+        new ReplicaGaps(
+            List.of(new SequenceRange(0, 20)),
+            List.of(new SequenceRange(20, 30)),
+            List.of("a"),
+            resent);
+    RestoreTarget target =
+        new RestoreTarget(
+            List.of(), List.of(new LogCluster("blue", "kafka", "target:1", Map.of(), false)));
+
+    MetadataImage restored =
+        LogRestart.discardLog(
+            createImage(10).replaceTable(Tables.REPLICA_GAPS, Map.of("0", gaps)), target, RESTART);
+
+    assertThat(restored.readTable(Tables.REPLICA_GAPS).values())
+        .containsExactly(new ReplicaGaps(List.of(), List.of(), List.of(), resent));
   }
 
   @Test

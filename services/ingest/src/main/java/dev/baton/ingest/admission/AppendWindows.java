@@ -92,8 +92,13 @@ public final class AppendWindows implements FencedLog {
 
   @Override
   public CompletableFuture<Lookup> findBatch(
-      int partition, int environmentId, BatchId id, long mapVersion, long timeoutMs) {
-    return log.findBatch(partition, environmentId, id, mapVersion, timeoutMs);
+      int partition,
+      int environmentId,
+      BatchId id,
+      int eventCount,
+      long mapVersion,
+      long timeoutMs) {
+    return log.findBatch(partition, environmentId, id, eventCount, mapVersion, timeoutMs);
   }
 
   /** Returns the age of the oldest batch that was sent and has no outcome yet, or 0. */

@@ -91,12 +91,7 @@ public record EventFilter(long firstSequence, long endSequence, Map<String, Long
     if (!rows.isEmpty() && !datasetEnds.isEmpty()) {
       clearDeletedDatasets(block.openBlock().datasetColumn(), addresses, rows);
     }
-    return rows.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            rows.cardinality() == block.header().rowCount()
-                ? block
-                : new PartialBlock(block, addresses, rows));
+    return PartialBlock.selectRows(block, addresses, rows);
   }
 
   /** Returns true also for an unreadable batch: a flush must not fail because of one. */

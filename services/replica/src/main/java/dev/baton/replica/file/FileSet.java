@@ -51,6 +51,19 @@ public final class FileSet implements AutoCloseable {
     return getFile(info).listBlocks(filter, kept);
   }
 
+  /** Like the other {@code listBlocks}, but without the events in {@code omitted}. */
+  public List<? extends StoredBlock> listBlocks(
+      FileInfo info, BlockFilter filter, EventFilter kept, SequenceSet omitted) {
+    List<? extends StoredBlock> blocks = listBlocks(info, filter, kept);
+    SequenceSet inFile =
+        omitted.isEmpty() ? omitted : omitted.intersect(info.content().toSequences());
+    return inFile.isEmpty()
+        ? blocks
+        : blocks.stream()
+            .flatMap(block -> PartialBlock.omitSequences(block, inFile).stream())
+            .toList();
+  }
+
   /**
    * Returns true only if no file has an event of the environment that {@code kept} does not select.
    * Reads nothing.

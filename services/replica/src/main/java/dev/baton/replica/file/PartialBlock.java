@@ -3,13 +3,15 @@ package dev.baton.replica.file;
 import dev.baton.block.Block;
 import dev.baton.block.BlockHeader;
 import dev.baton.block.BlockSubset;
+import dev.baton.log.SequenceRange;
 import dev.baton.replica.RowAddresses;
 import dev.baton.replica.StoredBlock;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Some rows of a block. They are encoded anew at each read, which is slow; only files that await
- * their rewrite have such blocks.
+ * their rewrite, or have filled a gap into which batches were resent, have such blocks.
  */
 final class PartialBlock extends EncodedBlock {
   private final StoredBlock source;
@@ -25,6 +27,28 @@ final class PartialBlock extends EncodedBlock {
         new BlockHeader(
             rows.cardinality(), bounds.minTimeNs(), bounds.maxTimeNs(), bounds.decodedBytes());
     this.endSequence = sourceAddresses.getSequence(rows.length() - 1) + 1;
+  }
+
+  /** Returns {@code block}, a part of it, or nothing. It reads the block's addresses. */
+  static Optional<StoredBlock> omitSequences(StoredBlock block, SequenceSet omitted) {
+    RowAddresses addresses = block.readAddresses();
+    BitSet rows = new BitSet();
+    rows.set(0, block.header().rowCount());
+    for (SequenceRange range : omitted.ranges()) {
+      rows.clear(
+          addresses.findFirstRow(range.firstSequence()),
+          addresses.findFirstRow(range.endSequence()));
+    }
+    return selectRows(block, addresses, rows);
+  }
+
+  static Optional<StoredBlock> selectRows(StoredBlock block, RowAddresses addresses, BitSet rows) {
+    return rows.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            rows.cardinality() == block.header().rowCount()
+                ? block
+                : new PartialBlock(block, addresses, rows));
   }
 
   @Override

@@ -51,6 +51,7 @@ final class GapPublisher {
 
   private static final Logger LOG = LoggerFactory.getLogger(GapPublisher.class);
   private static final SequenceSet ALL_SEQUENCES = SequenceSet.of(0, Long.MAX_VALUE);
+  private static final SequenceSet NO_SEQUENCES = new SequenceSet(List.of());
   private static final long CALL_TIMEOUT_MS = 2_000;
 
   private final MetadataStore metadata;
@@ -102,6 +103,14 @@ final class GapPublisher {
         });
   }
 
+  /** Returns the sequences that queries omit, because a writer may store their resends. */
+  SequenceSet getHiddenSequences(int partition) {
+    ReplicaGaps gaps = table.getValue(partition).orElse(ReplicaGaps.NONE);
+    return gaps.equals(ReplicaGaps.NONE)
+        ? NO_SEQUENCES
+        : new SequenceSet(gaps.lost()).union(new SequenceSet(gaps.replaced()));
+  }
+
   private CompletableFuture<Map.Entry<String, Inventory>> fetchInventory(
       String name, int partition) {
     return calls
@@ -134,6 +143,11 @@ final class GapPublisher {
     List<String> names =
         Stream.concat(recorded.awaitedNodes().stream(), awaitedNames.stream()).distinct().toList();
     return new ReplicaGaps(
-        lost.ranges(), undecided.ranges(), undecided.isEmpty() ? List.of() : names);
+        lost.ranges(),
+        undecided.ranges(),
+        undecided.isEmpty() ? List.of() : names,
+        recorded.replaced().stream()
+            .filter(range -> range.endSequence() > manifest.firstSequence())
+            .toList());
   }
 }

@@ -170,7 +170,11 @@ final class Replica {
   ShardSnapshot acquireSnapshot() {
     if (state instanceof Tailing(LogTailer tailer) && tailer.isReadable()) {
       ReplicaSnapshot snapshot =
-          new ReplicaSnapshot(tailer.getUnflushedBatches(), files, context.snapshots());
+          new ReplicaSnapshot(
+              tailer.getUnflushedBatches(),
+              files,
+              context.snapshots(),
+              context.gapPublisher().getHiddenSequences(files.partition()));
       SequenceSet unconfirmed = recovery.selectUnconfirmed(snapshot.findGaps());
       if (unconfirmed.isEmpty()) {
         return snapshot;

@@ -42,6 +42,9 @@ final class ReplicaSnapshot implements ShardSnapshot {
   private final Checkpoint committed;
   private final List<SequenceRange> unflushedGaps;
 
+  /** Events of the files that it omits, and reports as gaps. */
+  private final SequenceSet hiddenSequences;
+
   /** By environment ID. Each is fixed at its first use, so that the history matches the blocks. */
   private final Map<Integer, EventFilter> filters = new ConcurrentHashMap<>();
 
@@ -49,7 +52,11 @@ final class ReplicaSnapshot implements ShardSnapshot {
   private volatile @Nullable UnflushedBatches retainedTail;
 
   /** Batches leave the tail only after their commit, so files acquired after it leave no gap. */
-  ReplicaSnapshot(UnflushedBatches tail, ShardFiles shard, OpenSnapshots openSnapshots) {
+  ReplicaSnapshot(
+      UnflushedBatches tail,
+      ShardFiles shard,
+      OpenSnapshots openSnapshots,
+      SequenceSet hiddenSequences) {
     this.shard = shard;
     this.openSnapshots = openSnapshots;
     this.retainedTail = tail;
@@ -58,6 +65,10 @@ final class ReplicaSnapshot implements ShardSnapshot {
     this.files = shard.acquireFiles();
     this.committed = files.manifest().checkpoint();
     this.unflushedGaps = tail.gaps();
+    this.hiddenSequences =
+        hiddenSequences.isEmpty()
+            ? hiddenSequences
+            : hiddenSequences.intersect(files.manifest().findStoredSequences());
     if (!files.manifest().isComplete() || committed.sequence() < tail.firstSequence()) {
       files.close();
       throw new UnavailableException(
@@ -78,10 +89,11 @@ final class ReplicaSnapshot implements ShardSnapshot {
     }
     long firstSequence =
         Math.min(getFilter(environmentId).firstSequence(), checkpoint().sequence());
-    if (unflushedGaps.isEmpty() && files.getGaps().isEmpty()) {
+    if (unflushedGaps.isEmpty() && files.getGaps().isEmpty() && hiddenSequences.isEmpty()) {
       return Optional.of(new History(firstSequence, List.of()));
     }
-    List<SequenceRange> lacking = findGaps().union(SequenceSet.of(0, firstSequence)).ranges();
+    List<SequenceRange> lacking =
+        findGaps().union(hiddenSequences).union(SequenceSet.of(0, firstSequence)).ranges();
     return Optional.of(
         lacking.isEmpty() || lacking.getFirst().firstSequence() > 0
             ? new History(0, lacking)
@@ -206,7 +218,10 @@ final class ReplicaSnapshot implements ShardSnapshot {
             (isInTail
                     ? listUnflushedBlocks(filter)
                     : files.listBlocks(
-                        remainingFiles.next(), filter, getFilter(filter.environmentId())))
+                        remainingFiles.next(),
+                        filter,
+                        getFilter(filter.environmentId()),
+                        hiddenSequences))
                 .iterator();
       }
       return blocks.hasNext();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.log.SequenceRange;
 import dev.baton.metadata.registry.ReplicaGaps;
+import dev.baton.replica.History;
 import dev.baton.replica.file.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,34 @@ class GapPublisherTest extends ReplicaScenario {
 
     restartNode(nodes.getLast(), () -> nodes.getLast().disk = backup);
     assertThat(cluster.getReplicaGaps(0)).isEqualTo(ReplicaGaps.NONE);
+  }
+
+  @Test
+  void returningFilesAddNoBatchThatWasResent() {
+    List<SimulatedQueryNode> nodes = startPlacedPair(UNLIMITED);
+    appendBatches(3, 5, 0);
+    simulation.advanceTime(20_000);
+    cluster.trimLog(0);
+    SimulatedDisk backup = nodes.getLast().disk.copyDisk();
+    nodes.forEach(SimulatedQueryNode::stopProcess);
+    nodes.forEach(GapPublisherTest::damageFile);
+    requestLossAcceptance(nodes.getFirst());
+    nodes.forEach(SimulatedQueryNode::startProcess);
+    simulation.advanceTime(30_000);
+
+    SequenceRange resent = new SequenceRange(5, 10);
+    cluster.recordReplacedBatch(0, resent);
+    appendBatches(1, 5, 20_000);
+    restartNode(nodes.getLast(), () -> nodes.getLast().disk = backup);
+    simulation.advanceTime(60_000);
+
+    for (SimulatedQueryNode node : nodes) {
+      assertThat(readEvents(node)).isEqualTo(listLoggedEventsExcept(5, 10));
+      assertThat(readHistory(node, ENVIRONMENT)).isEqualTo(new History(0, List.of(resent)));
+      assertThat(node.listConditions()).isEmpty();
+    }
+    assertThat(cluster.getReplicaGaps(0))
+        .isEqualTo(new ReplicaGaps(List.of(), List.of(), List.of(), List.of(resent)));
   }
 
   @Test

@@ -519,7 +519,8 @@ class AbandonmentTest {
     simulation.advanceTime(30_000);
     cluster.ingestNames().forEach(cluster::startNode);
 
-    CompletableFuture<FencedLog.Lookup> lookup = log.findBatch(0, 1, new BatchId(7, 40), 0, 20_000);
+    CompletableFuture<FencedLog.Lookup> lookup =
+        log.findBatch(0, 1, new BatchId(7, 40), 1, 0, 20_000);
     simulation.advanceUntil(20_000, lookup::isDone);
 
     assertThat(lookup.resultNow().endSequence()).isEqualTo(82);

@@ -55,6 +55,7 @@ class ReplacementTest {
     assertThat(readBatches(0))
         .map(LoggedBatch::isDuplicate)
         .containsExactly(false, false, false, true);
+    assertThat(getGaps().replaced()).isEqualTo(SECOND_BATCH);
   }
 
   @Test
@@ -91,6 +92,62 @@ class ReplacementTest {
 
     assertThat(readBatches(0)).hasSize(3);
     assertThat(readBatches(1)).map(LoggedBatch::isDuplicate).containsExactly(true);
+    assertThat(getGaps().replaced()).isEqualTo(SECOND_BATCH);
+  }
+
+  @Test
+  void concurrentResendsAreRecordedAsOneRange() {
+    List<SequenceRange> allBatches = List.of(new SequenceRange(0, 6));
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(allBatches, List.of(), List.of()));
+
+    List<CompletableFuture<Position>> acks = new ArrayList<>(sendBatches(10));
+    acks.addAll(sendBatches(10));
+    simulation.advanceTime(10_000);
+
+    acks.forEach(ack -> assertThat(ack).isCompleted());
+    assertThat(readBatches(0)).hasSize(6);
+    assertThat(getGaps().replaced()).isEqualTo(allBatches);
+  }
+
+  /** The writer that recorded it has crashed before the append, and the files have returned. */
+  @Test
+  void batchWhoseFirstCopyIsOmittedIsStoredAlthoughNothingIsLost() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(List.of(), List.of(), List.of(), SECOND_BATCH));
+
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+
+    assertThat(readBatches(0))
+        .map(LoggedBatch::isDuplicate)
+        .containsExactly(false, false, false, true);
+  }
+
+  @Test
+  void resendThatCannotBeRecordedIsRefused() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    List<SequenceRange> replaced =
+        IntStream.range(0, ReplicaGaps.MAX_REPLACED_RANGE_COUNT)
+            .mapToObj(index -> new SequenceRange(100 + 2L * index, 101 + 2L * index))
+            .toList();
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), replaced));
+
+    List<CompletableFuture<Position>> acks = sendBatches(10);
+    simulation.advanceTime(10_000);
+
+    assertThat(acks)
+        .map(CompletableFuture::isCompletedExceptionally)
+        .containsExactly(false, true, false);
+    assertThat(acks.get(1).exceptionNow()).hasMessageContaining("cannot be recorded");
+    assertThat(readBatches(0)).hasSize(3);
+  }
+
+  private ReplicaGaps getGaps() {
+    return cluster.getTable(Tables.REPLICA_GAPS).getValue(0).orElseThrow();
   }
 
   private void recordGaps(ReplicaGaps gaps) {
