@@ -30,10 +30,10 @@ class SaturationSimulationTest {
   private static final long SETTLING_MS = 5_000;
   private static final long MEASURING_MS = 15_000;
 
-  /** The neighbors' bursts vary between the steps, and refusals cost some CPU. */
+  /** Refusals cost some CPU, and a run's ratio has a standard deviation of about 0.012. */
   private static final double MIN_GOODPUT_RATIO = 0.85;
 
-  /** The bursts even out over several runs. Refusals alone cost about 7% of the peak. */
+  /** The variation evens out over several runs. Refusals alone cost about 7% of the peak. */
   private static final double MIN_MEAN_OVERLOAD_RATIO = 0.9;
 
   @Test

@@ -61,11 +61,19 @@ public final class CpuBoundLoad {
     requestsPerMs = loadFactor * computeDecodeRatePerMs();
   }
 
-  /** Advances the time, and returns the acked rate in the unit of {@link #setLoad}. */
+  /**
+   * Advances the time, and returns the acks as a share of what the CPU time that the neighbors left
+   * could only decode. Two measurements are thus comparable even if their bursts differ.
+   */
   public double measureGoodput(long durationMs) {
     long initialCount = ackCount;
+    double initialCapacity = sumDecodeCapacity();
     simulation.advanceTime(durationMs);
-    return (ackCount - initialCount) / computeDecodeRatePerMs() / durationMs;
+    return (ackCount - initialCount) / (sumDecodeCapacity() - initialCapacity);
+  }
+
+  private double sumDecodeCapacity() {
+    return machines.values().stream().mapToDouble(SimulatedMachine::getDecodeCapacity).sum();
   }
 
   private double computeDecodeRatePerMs() {

@@ -27,6 +27,8 @@ final class SimulatedMachine {
   /** The HTTP threads, the log's client and the collector, per encoder that runs. */
   private static final double HELPER_THREADS_PER_ENCODER = 0.5;
 
+  private static final double MAX_THREAD_COUNT = 1 + CORE_COUNT * (1 + HELPER_THREADS_PER_ENCODER);
+
   private record Request(long arrivalMs, Consumer<Boolean> outcome) {}
 
   private final Simulation simulation;
@@ -41,6 +43,7 @@ final class SimulatedMachine {
   private double processMs;
   private double neighborMs;
   private double waitMs;
+  private double decodeCapacity;
 
   /** Unless {@code isMeasured}, the node knows neither its headroom nor the delay of its loop. */
   SimulatedMachine(
@@ -56,6 +59,14 @@ final class SimulatedMachine {
 
   void setNeighborThreadCount(int count) {
     neighborThreadCount = count;
+  }
+
+  /**
+   * Returns how many requests the node's fair share of the cores could have decoded so far, with
+   * all of its threads runnable. It depends on the neighbor alone, not on what the node does.
+   */
+  double getDecodeCapacity() {
+    return decodeCapacity;
   }
 
   void chargeLoop(double costMs) {
@@ -76,6 +87,8 @@ final class SimulatedMachine {
   }
 
   private void runStep() {
+    double fairShare = MAX_THREAD_COUNT / (MAX_THREAD_COUNT + neighborThreadCount);
+    decodeCapacity += fairShare * speed * CORE_COUNT * STEP_MS / DECODE_COST_MS;
     long encoderCount =
         IntStream.range(0, Math.min(CORE_COUNT, requests.size()))
             .filter(index -> !isMeasured || loopProbe.checkLoop(index).isDone())
