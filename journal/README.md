@@ -261,3 +261,4 @@ code of its time, so some names in it no longer exist.
 - [`ControllerDamageTest` failed in about one run of ten](bug-unpadded-controller-log-in-test.md)
 - [flakes-1: A controller that lost its quorum could skip a transaction in its cache of proposals](bug-proposal-cache-gap.md)
 - [flakes-2: The saturation simulation measured its neighbors' bursts](bug-goodput-test-noise.md)
+- [flakes-3: A test of crash detection timed batches from long before the crash](bug-slow-writer-test-interval.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.ReadResult;
+import dev.baton.log.format.BinaryFields;
 import dev.baton.log.route.Segment;
 import dev.baton.log.simulation.Impairment;
 import dev.baton.metadata.SimulatedMetadata;
@@ -67,10 +68,21 @@ class PartialFailureTest {
           scenario,
           (source, target) -> source.equals("ingest-0") && target.startsWith("ingest-"),
           delayMs);
+      long crashMs = scenario.simulation.nowMs();
       scenario.getProcess("ingest-0").crash();
       scenario.appendBatch("ingest-2");
 
-      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(1_600);
+      // A batch that a full queue refuses needs several round trips of delayMs.
+      assertThat(scenario.measureMaxAckLatencyMs()).isLessThan(5_000);
+      assertThat(scenario.history.submissions())
+          .filteredOn(submission -> !mayFindQueueFull(scenario.history, submission.firstSentMs))
+          .map(submission -> submission.ackedMs - submission.firstSentMs)
+          .as("the waits without a refusal")
+          .allMatch(waitMs -> waitMs < 1_600);
+      assertThat(scenario.history.submissions())
+          .map(submission -> submission.ackedMs - Math.max(crashMs, submission.firstSentMs))
+          .as("the waits since the crash")
+          .allMatch(waitMs -> waitMs < 1_300);
     });
   }
 
@@ -251,6 +263,15 @@ class PartialFailureTest {
 
       assertThat(scenario.getEpoch()).isEqualTo(2);
     });
+  }
+
+  /** Returns whether the batches in flight at {@code timeMs} could fill the writer's queue. */
+  private static boolean mayFindQueueFull(History history, long timeMs) {
+    return history.submissions().stream()
+            .filter(submission -> submission.firstSentMs <= timeMs && timeMs < submission.ackedMs)
+            .mapToLong(submission -> BinaryFields.measureBatch(submission.batch))
+            .sum()
+        >= SimulatedCluster.SMALL_LIMITS.maxUnconfirmedBytes();
   }
 
   private static void runWithDelay(
