@@ -33,7 +33,7 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
     List<Notification.Status> applied = delayFirstRequest(150_000);
     simulation.advanceTime(300_000);
 
-    assertThat(applied).as("requests in the order of their effect").endsWith(RESOLVED);
+    assertThat(applied).as("requests in the order of their effect").endsWith(RESOLVED).isSorted();
   }
 
   @Test
