@@ -14,6 +14,8 @@ and the majority misses a time source that all hosts share. A majority of job no
 At first, one job node that restarted meanwhile accepted the jump too. A node that starts over a minute ahead of job time now watches for 3 s
 whether others tick, and then adopts their time. That delays the recovery from an outage of all job nodes by 3 s.
 
+A model testing stock SDKs then noted that such a node reported ready during those 3 s, so a rolling restart could stop its peers and expire the counts. The simulation confirmed it. A node is now ready only once it may tick.
+
 **Cost.** One call to each controller every 10 s, from feature level 4. A starting job node waits for that sample, up to 2 s if a controller
 hangs. After a host's suspension, notifications have early times for up to an hour.
 

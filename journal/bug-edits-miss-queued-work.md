@@ -12,3 +12,21 @@
 
 **What remains of rulefix-3** (`KnownAlertIssuesTest`). Of several other edits during one outage, only the last is applied, so the time between them is judged by the definition before the
 first. A full fix needs every revision in the metadata, at 32 KiB each. Skipping that time was rejected, because a small change of a threshold would then lose true alerts.
+
+## apps-1: An edit with a new password sent its own resolution with the old one
+
+**Found by** a model testing clients. One `PUT` changed a webhook's password and disabled the trigger, and the resolution got 401 for ever. Queued notifications were rewritten before the edit queued its
+resolutions; they now are afterwards too. The finder's fix alone would have missed disabling, because a disabled trigger listed no recipients. That also gave its notifications the short retries of a removed recipient.
+**Test:** `RecipientOutageTest.editThatResolvesAnAlertUsesItsNewPassword`.
+
+## An edit dropped an evaluation that had just become due
+
+**Found by** a model testing stock SDKs, as a lead. An edit of the window within a second after a due time lost that evaluation, and so the alert of a whole `frequency`. An edit waited only for evaluations that
+were 10 s overdue; it now waits for all. That alone failed the test, because the edit's time was limited to job time, which trails by up to a tick.
+**Cost:** such an edit takes effect up to about 2 s later. **Test:** `DelayedEvaluationTest.editSkipsNoEvaluationThatHasJustBecomeDue`.
+
+## One refusal after an outage reordered or dropped notifications
+
+The same model's lead. The 5 minutes of retries after a 401 or 404 counted from the evaluated second. After a longer outage of the job nodes, the first such status thus sent a later alert early, or dropped
+the notification of a removed recipient. They now also count from the channel's first refusal. Counting for each notification was rejected: a webhook that refuses every resolution would get one alert in 5 minutes.
+**Test:** `RecipientOutageTest.briefRefusalAfterAnOutageOfTheJobsNeitherReordersNorDrops`.

@@ -47,7 +47,9 @@ whose only recipient was down stopped waiting after an hour, although the wait d
 
 **Fix.** `OutboxUsage` records the progress of each rule's recipients. A rule with a working recipient waits only for working ones, a rule without one waits for up to 6 days, and a
 full outbox drops those of failing recipients first. The finder's suggestion, not to wait while any recipient has no backlog, was rejected: in a catch-up it drops the notifications of the slower of two healthy recipients.
-A first version limited working recipients to 6 MiB even beside a removed one, and failed `removalOfADeadRecipientEndsTheWait`.
+
+The first version passed its tests, but not the finder's case. A trace showed two more causes. Each drop made the next notification of a dead recipient a first attempt, so the dead ones kept over half of the environment's
+requests; they now have the priority and share of retries. And working recipients were limited to 6 MiB, to keep the failing ones' backlog; that now applies only to the backlog of another rule.
 
 **Cost.** A failing recipient beside a working one loses notifications from 32 MiB, and no longer only after an hour. The working one may wait for the first minute of the failure, and a slow one delays the others for as long as it lags.
 A rule whose recipients all fail shows an old state, with a `problem`, while it waits. A dead recipient is tried every 30 s until it is removed.

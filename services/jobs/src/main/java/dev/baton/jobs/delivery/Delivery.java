@@ -20,6 +20,9 @@ final class Delivery {
   /** How many later notifications were tried because this one was refused. */
   int probeCount;
 
+  /** The first refusal since the channel was last empty. */
+  long firstRefusalMs = Long.MAX_VALUE;
+
   boolean isFinished;
   boolean isDropped;
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One environment's deliveries, and its requests in flight. Not thread-safe. */
@@ -32,8 +33,14 @@ final class DeliveryQueue {
 
   private final Map<String, LateRequest> lateRequestsByChannel = new HashMap<>();
 
+  /** When the last {@code firing} request that timed out can no longer fire its alert. */
+  private final Map<String, Long> lateFiringEndMsByChannel = new HashMap<>();
+
   /** The requests in flight, by target and by server. */
   private final Map<String, Integer> requestCounts = new HashMap<>();
+
+  /** The targets of {@link #deliveries} whose last attempt failed. */
+  private final Set<String> failingTargets = new HashSet<>();
 
   private Map<String, Delivery> deliveries = Map.of();
   private long outboxVersion;
@@ -52,18 +59,32 @@ final class DeliveryQueue {
           String channel = notification.channel();
           Delivery delivery = deliveries.get(channel);
           if (delivery == null || !delivery.notification.equals(notification)) {
+            long firstRefusalMs = delivery == null ? Long.MAX_VALUE : delivery.firstRefusalMs;
             delivery = new Delivery(channel, notification, false, nowMs);
+            delivery.firstRefusalMs = firstRefusalMs;
             refreshes.remove(channel);
           }
           current.put(channel, delivery);
         });
     deliveries = current;
+    if (!failingTargets.isEmpty()) {
+      failingTargets.retainAll(
+          current.values().stream().map(Delivery::getTarget).collect(Collectors.toSet()));
+    }
   }
 
   /** Delays the next change of status in the channel of {@code delivery}. */
   void addLateRequest(Delivery delivery, long untilMs) {
     lateRequestsByChannel.put(
         delivery.channel, new LateRequest(delivery.notification.status(), untilMs));
+  }
+
+  void addLateFiring(Delivery delivery, long endMs) {
+    lateFiringEndMsByChannel.put(delivery.channel, endMs);
+  }
+
+  boolean hasLateFiring(Delivery delivery) {
+    return lateFiringEndMsByChannel.containsKey(delivery.channel);
   }
 
   /** Finishes those resolutions that await their repeat and satisfy {@code isObsolete}. */
@@ -82,11 +103,12 @@ final class DeliveryQueue {
   }
 
   /**
-   * Returns the attempts that are due: first attempts first, and then the longest overdue. It drops
-   * the due refreshes that are no longer current.
+   * Returns the attempts that are due: first attempts first, those to failing targets last of
+   * these, and then the longest overdue. It drops the due refreshes that are no longer current.
    */
   List<Delivery> listDue(long nowMs, Predicate<Notification> isCurrent) {
     lateRequestsByChannel.values().removeIf(request -> request.endMs() <= nowMs);
+    lateFiringEndMsByChannel.values().removeIf(endMs -> endMs <= nowMs);
     refreshes
         .values()
         .removeIf(refresh ->
@@ -101,6 +123,7 @@ final class DeliveryQueue {
                 && !busyChannels.contains(delivery.channel))
         .sorted(
             Comparator.comparing(Delivery::isRepeat)
+                .thenComparing(delivery -> !delivery.isRepeat() && isLikelyToFail(delivery))
                 .thenComparingLong(delivery -> delivery.nextAttemptMs))
         .toList();
   }
@@ -114,7 +137,8 @@ final class DeliveryQueue {
    * of {@code freeCount}.
    */
   boolean tryAcquireRequest(Delivery delivery, int freeCount) {
-    int availableCount = delivery.isRepeat() ? freeCount / REPEAT_DIVISOR : freeCount;
+    int availableCount =
+        delivery.isRepeat() || isLikelyToFail(delivery) ? freeCount / REPEAT_DIVISOR : freeCount;
     if (!busyChannels.isEmpty()
         && (busyChannels.size() * ENVIRONMENT_DIVISOR >= availableCount
             || requestCounts.getOrDefault(delivery.getTarget(), 0) >= MAX_REQUESTS_PER_TARGET
@@ -128,7 +152,12 @@ final class DeliveryQueue {
     return true;
   }
 
-  void releaseRequest(Delivery delivery) {
+  void releaseRequest(Delivery delivery, boolean isAccepted) {
+    if (isAccepted) {
+      failingTargets.remove(delivery.getTarget());
+    } else if (!delivery.isRefresh) {
+      failingTargets.add(delivery.getTarget());
+    }
     busyChannels.remove(delivery.channel);
     addRequests(delivery, -1);
   }
@@ -137,7 +166,12 @@ final class DeliveryQueue {
     return deliveries.isEmpty()
         && refreshes.isEmpty()
         && busyChannels.isEmpty()
-        && lateRequestsByChannel.isEmpty();
+        && lateRequestsByChannel.isEmpty()
+        && lateFiringEndMsByChannel.isEmpty();
+  }
+
+  private boolean isLikelyToFail(Delivery delivery) {
+    return failingTargets.contains(delivery.getTarget());
   }
 
   private boolean awaitsLateRequest(Delivery delivery) {

@@ -150,10 +150,14 @@ public final class Dispatcher {
   private CompletableFuture<Void> checkRefusal(
       JobState state, Delivery delivery, Throwable failure) {
     Notification notification = delivery.notification;
+    boolean isRefused = Futures.unwrapCause(failure) instanceof ConflictException;
+    if (isRefused) {
+      delivery.firstRefusalMs = Math.min(delivery.firstRefusalMs, loop.monotonicMs());
+    }
     List<Notification> candidates =
-        Futures.unwrapCause(failure) instanceof ConflictException
+        isRefused
                 && notification.recipient().type() == Recipient.Protocol.WEBHOOK
-                && state.getNowSecond() - notification.second() > MAX_REFUSAL_SECONDS
+                && isRefusalOverdue(state, delivery)
             ? state.rules().outbox().listLaterFirings(notification)
             : List.of();
     if (candidates.isEmpty()) {
@@ -187,10 +191,10 @@ public final class Dispatcher {
       long startMs,
       @Nullable Throwable failure) {
     requestCount--;
-    queue.releaseRequest(delivery);
+    queue.releaseRequest(delivery, failure == null);
     Notification notification = delivery.notification;
     long nowMs = loop.monotonicMs();
-    delivery.isDropped = failure != null && isFinal(state, notification, failure);
+    delivery.isDropped = failure != null && isFinal(state, delivery, failure);
     delivery.isFinished = failure == null || delivery.isDropped;
     delivery.nextAttemptMs = nowMs + BACKOFF.computeDelayMs(delivery.attemptCount);
     // Alertmanager applies requests in the order of their arrival, so a late one undoes the next.
@@ -201,14 +205,21 @@ public final class Dispatcher {
               ? 1_000L * HttpNotificationSender.REQUEST_TIMEOUT_SECONDS
               : MIN_TIMEOUT_MS)) {
         queue.addLateRequest(delivery, startMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
+        if (notification.status() == Notification.Status.FIRING) {
+          queue.addLateFiring(delivery, nowMs + NotificationRequest.ALERT_LIFETIME.toMillis());
+        }
       }
       if (notification.status() == Notification.Status.RESOLVED
           && failure == null
+          && !delivery.isRefresh
           && !delivery.awaitsRepeat) {
         // It stays in the outbox until it is repeated, so that a successor repeats it too.
         delivery.awaitsRepeat = true;
         delivery.isFinished = false;
         delivery.nextAttemptMs = nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS;
+      } else if (notification.status() == Notification.Status.RESOLVED
+          && queue.hasLateFiring(delivery)) {
+        queue.scheduleRefresh(notification, nowMs + ALERTMANAGER_REFRESH_INTERVAL_MS);
       }
     }
     String outcome = failure == null ? "delivered" : delivery.isFinished ? "dropped" : "retried";
@@ -218,14 +229,19 @@ public final class Dispatcher {
     }
   }
 
-  private static boolean isFinal(JobState state, Notification notification, Throwable failure) {
+  private boolean isFinal(JobState state, Delivery delivery, Throwable failure) {
     if (failure instanceof InvalidInputException) {
       return true;
     }
-    long ageSeconds = state.getNowSecond() - notification.second();
-    return !state.rules().hasRecipient(notification)
-        && ageSeconds
-            > (failure instanceof ConflictException ? MAX_REFUSAL_SECONDS : MAX_RETRY_SECONDS);
+    return !state.rules().hasRecipient(delivery.notification)
+        && (state.getNowSecond() - delivery.notification.second() > MAX_RETRY_SECONDS
+            || (failure instanceof ConflictException && isRefusalOverdue(state, delivery)));
+  }
+
+  /** After an outage of the job nodes, a notification is already old at its first attempt. */
+  private boolean isRefusalOverdue(JobState state, Delivery delivery) {
+    return state.getNowSecond() - delivery.notification.second() > MAX_REFUSAL_SECONDS
+        && delivery.firstRefusalMs < loop.monotonicMs() - MAX_REFUSAL_SECONDS * 1_000;
   }
 
   private void scheduleRefresh(Notification notification, long dueMs) {

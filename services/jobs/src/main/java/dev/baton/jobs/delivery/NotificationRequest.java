@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record NotificationRequest(URI url, byte[] body) {
 
   /** How long Alertmanager keeps an alert firing if no job node repeats it. */
-  private static final Duration ALERT_LIFETIME = Duration.ofHours(1);
+  static final Duration ALERT_LIFETIME = Duration.ofHours(1);
 
   private record WebhookBody(
       String id,

@@ -40,7 +40,7 @@ final class JobClock {
   private final OffsetHistory ownOffsets = new OffsetHistory();
   private final OffsetHistory majorityOffsets = new OffsetHistory();
   private @Nullable Observation firstObservation;
-  private boolean canTick;
+  private volatile boolean canTick;
 
   JobClock(JobContext context) {
     this.context = context;
@@ -55,6 +55,7 @@ final class JobClock {
     }
   }
 
+  /** Callable from any thread. */
   boolean canTick() {
     return canTick;
   }

@@ -179,11 +179,15 @@ public final class JobNode implements Service {
     if (loop.monotonicMs() - metadataCurrentMs > MAX_STALENESS_MS && !isStale()) {
       return List.of("it gets no changes of rules from the controllers");
     }
-    return isStale() || isCatchingUp
-        ? List.of(
-            "the job state has not caught up with the system partition"
-                + (lastFailure.isEmpty() ? "" : "; last failure: " + lastFailure))
-        : List.of();
+    if (isStale() || isCatchingUp) {
+      return List.of(
+          "the job state has not caught up with the system partition"
+              + (lastFailure.isEmpty() ? "" : "; last failure: " + lastFailure));
+    }
+    // A rolling restart would otherwise stop the peers from which this node learns of a clock jump.
+    return clock.canTick()
+        ? List.of()
+        : List.of("it has yet to compare its clock with the controllers and the other job nodes");
   }
 
   /** Returns the faults of single partitions and environments, which leave the node ready. */

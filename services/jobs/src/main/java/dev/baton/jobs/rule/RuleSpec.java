@@ -18,6 +18,7 @@ public sealed interface RuleSpec permits TriggerSpec, SloSpec {
 
   List<AlertPolicy> listAlerts();
 
+  /** Includes those of a disabled trigger, which may still have undelivered notifications. */
   default List<Recipient> listRecipients() {
     return listAlerts().stream().flatMap(alert -> alert.recipients().stream()).toList();
   }

@@ -84,7 +84,10 @@ final class TriggerCondition implements AlertPolicy.Condition {
   @Override
   public boolean hasValue(PartialAggregate window, String groupKey) {
     @Nullable Number[] operands = readOperands(window, groupKey, false);
-    return computeValue(index -> operands[index]).isPresent();
+    @Nullable Number[] zeroedOperands = readOperands(window, groupKey, true);
+    Optional<Number> value = computeValue(index -> operands[index]);
+    // COALESCE may give a group without sums a value that differs from the one with sums of 0.
+    return value.isPresent() && value.equals(computeValue(index -> zeroedOperands[index]));
   }
 
   @Override
@@ -117,12 +120,11 @@ final class TriggerCondition implements AlertPolicy.Condition {
     for (int index = 0; index < operands.length; index++) {
       operands[index] = window.getValue(groupKey, index);
     }
-    if (computeValue(index -> operands[index]).isEmpty()
-        && (window.eventCount() == 0
-            || hadValue
-            || trigger.query().breakdowns() == null
-            || IntStream.range(0, operands.length)
-                .anyMatch(index -> isSum(index) && operands[index] != null))) {
+    if (window.eventCount() == 0
+        || hadValue
+        || trigger.query().breakdowns() == null
+        || IntStream.range(0, operands.length)
+            .anyMatch(index -> isSum(index) && operands[index] != null)) {
       for (int index = 0; index < operands.length; index++) {
         if (operands[index] == null && isAdditive(index)) {
           operands[index] = 0L;

@@ -168,6 +168,11 @@ public record TriggerSpec(
             new TriggerCondition(this, false)));
   }
 
+  @Override
+  public List<Recipient> listRecipients() {
+    return recipients;
+  }
+
   /** Returns whether the result of {@code op} starts at 0 and grows with the events. */
   static boolean isAdditive(CalculationOperator op) {
     return switch (op) {

@@ -256,9 +256,7 @@ final class EnvironmentState {
       LongSupplier nextMeasurementNumber,
       int stateVersion,
       long nowSecond) {
-    if (stateVersion >= 4) {
-      outbox.redirectNotifications(name, rule.id(), rule.spec().listRecipients());
-    }
+    redirectNotifications(rule, stateVersion);
     RuleMigration migration =
         new RuleMigration(removeRule(rule.id()), rule, stateVersion, nowSecond);
     putRule(
@@ -268,8 +266,16 @@ final class EnvironmentState {
             ? migration.migrateState(nextMeasurementNumber)
             : migration.migrateVersion1State(nextMeasurementNumber),
         nowSecond);
+    // The resolutions that the edit has just caused have the previous URLs.
+    redirectNotifications(rule, stateVersion);
     RuleState migrated = requireNonNull(rules.get(rule.id()));
     migration.findSkippedSecond(migrated).ifPresent(migrated::recordSkippedEvaluations);
+  }
+
+  private void redirectNotifications(Rule rule, int stateVersion) {
+    if (stateVersion >= 4) {
+      outbox.redirectNotifications(name, rule.id(), rule.spec().listRecipients());
+    }
   }
 
   private void putRule(RuleGroup group, Rule rule, RuleState.Snapshot snapshot, long nowSecond) {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The memory that the rules and recipients of one environment hold in the {@link Outbox}. It
@@ -159,13 +158,14 @@ final class OutboxUsage {
             .toList();
     long ruleBytes = byteCountsByRuleId.getOrDefault(ruleId, 0L);
     if (queues.stream().filter(queue -> queue.isFailing).count() < targets.size()) {
-      // Working recipients leave a full backlog intact, unless a removed recipient holds it.
+      long ruleWorkingBytes =
+          queues.stream().mapToLong(queue -> queue.isFailing ? 0 : queue.byteCount).sum();
+      // A rule displaces the backlog of its own failing recipients, but not that of another rule.
       long maxWorkingBytes =
-          ruleBytes - sumBytes(queues, _ -> true) >= LARGE_RULE_BYTES
+          ruleBytes - ruleWorkingBytes >= LARGE_RULE_BYTES
               ? FULL_ENVIRONMENT_BYTES
               : CRITICAL_ENVIRONMENT_BYTES - FULL_ENVIRONMENT_BYTES;
-      return workingBytes >= maxWorkingBytes
-          && exceedsShare(sumBytes(queues, queue -> !queue.isFailing));
+      return workingBytes >= maxWorkingBytes && exceedsShare(ruleWorkingBytes);
     }
     int timeoutSeconds =
         ruleBytes >= LARGE_RULE_BYTES ? LARGE_RULE_TIMEOUT_SECONDS : SMALL_RULE_TIMEOUT_SECONDS;
@@ -175,10 +175,6 @@ final class OutboxUsage {
 
   boolean isFull() {
     return byteCount >= FULL_ENVIRONMENT_BYTES;
-  }
-
-  private static long sumBytes(List<RecipientQueue> queues, Predicate<RecipientQueue> filter) {
-    return queues.stream().filter(filter).mapToLong(queue -> queue.byteCount).sum();
   }
 
   private boolean exceedsShare(long ruleBytes) {

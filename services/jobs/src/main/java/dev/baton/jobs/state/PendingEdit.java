@@ -10,7 +10,7 @@ import dev.baton.jobs.rule.Rule;
  * @param loggedSecond when it reached the job state
  */
 record PendingEdit(Rule previous, long editSecond, long loggedSecond) {
-  /** Evaluations normally lag by less, and an edit neither waits for those nor reports them. */
+  /** An edit normally takes effect sooner, and does not report the evaluations of that time. */
   static final int TOLERANCE_SECONDS = 10;
 
   private static final int TIMEOUT_SECONDS = 600;

@@ -59,15 +59,16 @@ final class RuleMigration {
             : current.measurement().equals(measurement);
   }
 
-  /** A revision follows the wall clock. */
+  /** A revision follows the wall clock, which job time trails by up to a tick. */
   long getEditSecond() {
-    return Math.min(next.revision() / 1000, nowSecond);
+    long second = next.revision() / 1000;
+    return second <= nowSecond + PendingEdit.TOLERANCE_SECONDS ? second : nowSecond;
   }
 
-  /** Returns whether evaluations were overdue at the edit, which the next revision cannot run. */
+  /** Returns whether evaluations were due at the edit, which the next revision cannot run. */
   boolean mustWait() {
     return keepsHistory
-        && current.getDueSecond() < getEditSecond() - PendingEdit.TOLERANCE_SECONDS
+        && current.getDueSecond() <= getEditSecond()
         && !current.rule().spec().disabled()
         && (!keepsCounts
             || current.alerts().stream().anyMatch(alert -> alert.history().isFull())
@@ -264,7 +265,7 @@ final class RuleMigration {
                 new AlertHistory.Predecessor(
                     current.rule(), current.alerts().indexOf(predecessor), editSecond));
       } else {
-        evaluatedSecond = editSecond;
+        evaluatedSecond = Math.max(evaluatedSecond, Math.min(editSecond, nowSecond));
       }
     }
     return predecessor.toSnapshot(

@@ -171,9 +171,9 @@ public final class RuleSet {
 
   /** Returns whether the rule of {@code notification} still has its recipient. */
   public boolean hasRecipient(Notification notification) {
-    return findRule(notification.incident().source()).stream()
-        .flatMap(rule -> rule.alerts().stream())
-        .anyMatch(alert -> alert.policy().recipients().contains(notification.recipient()));
+    return findRule(notification.incident().source())
+        .filter(rule -> rule.rule().spec().listRecipients().contains(notification.recipient()))
+        .isPresent();
   }
 
   /**

@@ -288,4 +288,27 @@ class DelayedEvaluationTest extends SingleRuleFixture {
 
     assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
   }
+
+  /** The edit reaches the job state before the evaluation of the second in which it was saved. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "time_range": 60 | "time_range": 10
+          "time_range": 60 | "time_range": 60, "breakdowns": ["status"]
+          false            | true
+          """)
+  void editSkipsNoEvaluationThatHasJustBecomeDue(String previousText, String nextText) {
+    String trigger =
+        formatCountTrigger(">", 500, 60).replace("\"frequency\": 1", "\"frequency\": 60");
+    putTrigger(trigger);
+    simulation.advanceTime(150_000 - cluster.readWallClockMs() % 60_000);
+    cluster.sendEvents(0, 1_000, 200);
+    simulation.advanceTime(30_010);
+    putTrigger(trigger.replace(previousText, nextText));
+    simulation.advanceTime(130_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
 }

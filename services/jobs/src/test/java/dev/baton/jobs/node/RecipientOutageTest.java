@@ -104,6 +104,31 @@ class RecipientOutageTest extends SingleRuleFixture {
         .containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false           | true
+          "time_range": 9 | "time_range": 9, "breakdowns": ["status"]
+          """)
+  void editThatResolvesAnAlertUsesItsNewPassword(String previousText, String nextText) {
+    String trigger = formatCountTrigger(">", 0, 9);
+    putTrigger(trigger.replace("//", "//user:old@"));
+    cluster.waitUntilActive("rule");
+    sendTraffic(5);
+    assertThat(listNotifications()).containsExactly(FIRING);
+    failRequests(new ConflictException("status 401"));
+    putTrigger(trigger.replace("//", "//user:new@").replace(previousText, nextText));
+    simulation.advanceTime(400_000);
+    acceptRequests();
+
+    assertThat(cluster.received)
+        .allMatch(sent -> sent.recipient().target().contains(":new@"))
+        .extracting(Notification::status)
+        .containsExactly(RESOLVED);
+  }
+
   @Test
   void evaluationsWaitWhileTheOutboxIsFull() {
     failRequests(new UnavailableException("status 503"));
@@ -172,6 +197,29 @@ class RecipientOutageTest extends SingleRuleFixture {
     simulation.advanceTime(120_000);
 
     assertThat(countNotifications(HEALTHY_TARGET)).isEqualTo(180 * LARGE_INCIDENT_GROUP_COUNT);
+  }
+
+  @Test
+  void failingRecipientsLeaveTheRequestsToAWorkingOne() {
+    String[] targets =
+        IntStream.range(0, 20)
+            .mapToObj(index -> "http://recipient-" + index)
+            .toArray(String[]::new);
+    cluster.recipientReply =
+        sent ->
+            sent.recipient().target().equals(targets[19])
+                ? CompletableFuture.completedFuture(null)
+                : new CompletableFuture<>();
+    putTrigger(
+        formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
+            .replace(formatRecipients(TARGET), formatRecipients(targets)));
+    cluster.waitUntilActive("rule");
+    sendTraffic(1, List.of(Request.ofStatus(1_000)));
+    simulation.advanceTime(30_000);
+    sendTraffic(1, IntStream.range(0, 100).mapToObj(Request::ofStatus).toList());
+    simulation.advanceTime(10_000);
+
+    assertThat(countNotifications(targets[19])).isEqualTo(202);
   }
 
   @Test
@@ -306,6 +354,42 @@ class RecipientOutageTest extends SingleRuleFixture {
     simulation.advanceTime(80_000);
 
     assertThat(applied).endsWith(FIRING, RESOLVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150000", "3000000"})
+  void resolutionIsRepeatedWhileALateRequestCanFireItsAlert(long delayMs) {
+    List<Notification.Status> applied = delayFirstRequest(delayMs);
+    simulation.advanceTime(delayMs + 60_000);
+    assertThat(applied).endsWith(RESOLVED);
+
+    simulation.advanceTime(3_700_000 - delayMs);
+    applied.clear();
+    simulation.advanceTime(120_000);
+    assertThat(applied).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void briefRefusalAfterAnOutageOfTheJobsNeitherReordersNorDrops(boolean isDeleted) {
+    causeIncidents(0);
+    stopNodes();
+    for (int index = 0; index < 2; index++) {
+      sendTraffic(1);
+      simulation.advanceTime(200_000);
+    }
+    simulation.advanceTime(200_000);
+    failRequests(new ConflictException("status 404"));
+    startNodes();
+    simulation.advanceTime(20_000);
+    if (isDeleted) {
+      cluster.deleteRule("rule");
+    }
+    simulation.advanceTime(40_000);
+    assertThat(listNotifications()).containsExactly(FIRING);
+    acceptRequests();
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
   }
 
   private void causeIncidents(int incidentCount) {

@@ -130,7 +130,10 @@ class SilenceTest extends SingleRuleFixture {
     "$b / $a, <, 0.1, []",
     "$b / $a, <, 0.1, [\"status\"]",
     "$b / $count, <, 1, [\"status\"]",
-    "$b / 5, <, 3, []"
+    "$b / 5, <, 3, []",
+    "'COALESCE($b / $a, 1)', <, 0.1, []",
+    "'COALESCE($b / $a, 1)', <, 0.1, [\"status\"]",
+    "'COALESCE($b, 100)', <, 1, [\"status\"]"
   })
   void formulaFiresWhenOneOfItsSumsStops(
       String expression, String operator, double threshold, String breakdowns) {
@@ -172,5 +175,21 @@ class SilenceTest extends SingleRuleFixture {
     }
 
     assertThat(readStatus().detail().problem()).isNull();
+  }
+
+  @Test
+  void groupThatNeverHadASumKeepsTheDefaultOfItsFormula() {
+    putTrigger(
+        formatTrigger(
+            """
+            "time_range": 2, "breakdowns": ["status"], "formulas": [{"name": "f", "expression": "COALESCE($a, 5)"}],
+            "calculations": [{"op": "SUM", "column": "absent", "name": "a"}]\
+            """,
+            "<",
+            3));
+    sendTraffic(20);
+    simulation.advanceTime(10_000);
+
+    assertThat(listNotifications()).isEmpty();
   }
 }

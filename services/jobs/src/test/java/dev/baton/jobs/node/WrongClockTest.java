@@ -86,4 +86,17 @@ class WrongClockTest {
 
     assertThat(readCount()).as("events of the period after the correction").isEqualTo(1_000);
   }
+
+  @Test
+  void rollingRestartDuringAJumpExpiresNothing() {
+    cluster.shiftAllWallClocks(JUMP_MS);
+    simulation.advanceTime(20_000);
+    cluster.restartNode("job-1");
+    assertThat(simulation.advanceUntil(30_000, () -> cluster.isReady("job-1"))).isTrue();
+    cluster.getProcess("job-2").crash();
+    cluster.getProcess("job-3").crash();
+    simulation.advanceTime(60_000);
+
+    assertThat(readCount()).isEqualTo(1_000);
+  }
 }
