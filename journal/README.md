@@ -246,6 +246,7 @@ code of its time, so some names in it no longer exist.
 - [rulefix-1: A burst before a new trigger's first whole window was never evaluated](bug-first-window-never-evaluated.md)
 - [After `abandon`, a former replica's files stopped answers for 60 s](bug-former-replica-delays-answers.md)
 - [Full links were treated as faults (history-2, history-3, history-4, links-1)](bug-full-links.md)
+- [datacheck-1: a broker that was stopped while it started needed both peers](bug-stopped-broker-start-needs-both-peers.md)
 - [`baton local start` turned TLS off](bug-local-start-disables-tls.md)
 - [sdks-2: The console's charts of metrics were wrong](bug-metric-chart-buckets.md)
 - [sdks-4, sdks-5: Rules continued from a lost job state as if nothing was missing](bug-older-job-state-hides-loss.md)

@@ -28,11 +28,10 @@ unchanged. A partition without a listener yet has an unknown end.
 | Wait for both peers after every kill | Two crashed processes would need the third. |
 | A write counter on the disk and in shared memory | It needs no knowledge of the engine, but adds a disk write to each of Kafka's acks. |
 
-**Cost.** One or two stores to memory per fsync. In a container with its own `/dev/shm`, and for a broker that is stopped while Kafka loads its logs, a crash counts as a reboot.
+**Cost.** One or two stores to memory per fsync. In a container with its own `/dev/shm`, a crash counts as a reboot.
 A killed server that never returns leaves a file of a few KiB until the next reboot.
 
-A model testing the fix showed the broker's case on real processes (datacheck-1): with one broker down, another that got SIGTERM during those 1.9 s waited for it, and nothing was lost.
-Kafka offers no call between loading its logs and serving, so the ends are unknown from before the load. It has no test yet.
+The first version made [a broker that was stopped while it started](bug-stopped-broker-start-needs-both-peers.md) wait too.
 
 ## Tests
 

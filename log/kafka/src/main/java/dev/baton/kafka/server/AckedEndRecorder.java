@@ -13,7 +13,7 @@ import org.apache.kafka.server.partition.PartitionListener;
 /**
  * Keeps the end offset and the last epoch of each partition in {@link AckedPositions}. Kafka calls
  * a partition's listeners between an append and its acknowledgment: a leader when it raises the
- * high watermark, and a follower before each further fetch. One thread at a time calls its methods.
+ * high watermark, and a follower before each further fetch. Thread-safe.
  */
 final class AckedEndRecorder {
   /** The end of a partition that has no listener yet. No disk reaches it. */
@@ -33,8 +33,12 @@ final class AckedEndRecorder {
     return 2 * layout.partitionCount();
   }
 
-  /** A log that is not intact waits for a complete copy in any case. */
-  void verifyEnds(VerifiedDisk disk) {
+  /**
+   * Call it before each start of Kafka. A log that is not intact waits for a complete copy in any
+   * case.
+   */
+  synchronized void verifyEnds(VerifiedDisk disk) {
+    observedPartitions.clear();
     for (int index = 0; index < layout.partitionCount(); index++) {
       LogState log = disk.getLogState(layout.getPartition(index).toString());
       if (log.integrity() == LogState.Integrity.INTACT) {
@@ -46,18 +50,16 @@ final class AckedEndRecorder {
     }
   }
 
-  /** Call it before the broker starts, because it may acknowledge before it has listeners. */
-  void markEndsUnknown() {
-    observedPartitions.clear();
-    for (int index = 0; index < layout.partitionCount(); index++) {
-      positions.recordPosition(index, UNKNOWN_END);
-    }
-  }
-
-  /** Adds a listener to each partition of the running {@code server} that has none. */
-  void addListeners(KafkaServer server) {
+  /**
+   * Adds a listener to each partition of {@code server} that has none. The end of a partition that
+   * does not exist yet becomes unknown, because it may acknowledge before the next call.
+   */
+  synchronized void addListeners(KafkaServer server) {
     for (int index = 0; index < layout.partitionCount(); index++) {
       server.findPartition(layout.getPartition(index)).ifPresent(this::addListener);
+      if (!observedPartitions.containsKey(index)) {
+        positions.recordPosition(index, UNKNOWN_END);
+      }
     }
   }
 

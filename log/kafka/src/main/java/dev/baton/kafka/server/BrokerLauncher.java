@@ -300,9 +300,7 @@ final class BrokerLauncher {
     BrokerCheckpoint recovered = recovery.finishRecovery();
     storeCheckpoint(recovered);
     counter.markRestored();
-    ackedEnds.markEndsUnknown();
-    starting.startVerifiedBroker();
-    ackedEnds.addListeners(starting);
+    starting.startVerifiedBroker(() -> ackedEnds.addListeners(starting));
     synchronized (this) {
       requireOpen();
       server = starting;

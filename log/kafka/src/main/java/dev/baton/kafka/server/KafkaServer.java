@@ -16,11 +16,14 @@ import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import kafka.server.ReplicaManager;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
+import kafka.server.metadata.BrokerMetadataPublisher;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
@@ -58,6 +61,9 @@ final class KafkaServer implements Service {
   private final Optional<ControllerServer> controller;
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile boolean hasBrokerStarted;
+
+  /** Runs on the metadata loader's thread, before the broker applies an update. */
+  private volatile Runnable beforeMetadataUpdate = () -> {};
 
   /** Formats the storage if it is empty, and starts KRaft, but not the broker. */
   KafkaServer(Map<String, String> properties, Uuid clusterId) {
@@ -97,8 +103,11 @@ final class KafkaServer implements Service {
    * Starts a broker whose logs have all that it acknowledged, and so reports a clean shutdown even
    * after a crash. Kafka then keeps it eligible to lead. After a crash of all brokers it would
    * otherwise wait for each partition's last leader, and elect it whatever its disk has lost.
+   *
+   * @param beforeFirstAck runs after the partitions have loaded, and before any of them fetches or
+   *     leads. It runs repeatedly and on several threads until this method returns
    */
-  void startVerifiedBroker() throws IOException {
+  void startVerifiedBroker(Runnable beforeFirstAck) throws IOException {
     BrokerRegistration previous = findRegistration();
     if (previous != null) {
       try {
@@ -107,7 +116,24 @@ final class KafkaServer implements Service {
         throw new IOException("cannot write Kafka's clean shutdown file: " + e.getMessage(), e);
       }
     }
-    startBroker();
+    // Kafka's first metadata update loads the partitions, and then creates their fetchers. The
+    // broker is fenced until then, so only a later update can make it a leader.
+    Metrics metrics = shared.metrics();
+    FetcherCreationListener listener = new FetcherCreationListener(beforeFirstAck);
+    metrics.addReporter(listener);
+    beforeMetadataUpdate =
+        () -> {
+          if (hasLoadedPartitions()) {
+            beforeFirstAck.run();
+          }
+        };
+    try {
+      startBroker();
+      beforeFirstAck.run();
+    } finally {
+      beforeMetadataUpdate = () -> {};
+      metrics.removeReporter(listener);
+    }
   }
 
   /** Returns whether Kafka's metadata has loaded, and has no live session of this broker. */
@@ -132,9 +158,13 @@ final class KafkaServer implements Service {
     return hasBrokerStarted ? Optional.of(broker.logManager()) : Optional.empty();
   }
 
-  /** The broker must have started. */
+  /** The broker must have loaded its partitions. */
+  ReplicaManager getReplicaManager() {
+    return broker.replicaManager();
+  }
+
   Optional<Partition> findPartition(TopicPartition name) {
-    return OptionConverters.toJava(broker.replicaManager().onlinePartition(name));
+    return OptionConverters.toJava(getReplicaManager().onlinePartition(name));
   }
 
   /** Starts to transfer the leadership of KRaft and of all partitions. Non-blocking. */
@@ -151,6 +181,11 @@ final class KafkaServer implements Service {
     broker.shutdown(LEADER_HANDOVER_TIMEOUT);
     shared.stopForBroker();
     controller.ifPresent(ControllerServer::shutdown);
+  }
+
+  private boolean hasLoadedPartitions() {
+    BrokerMetadataPublisher publisher = broker.brokerMetadataPublisher();
+    return publisher != null && publisher.firstPublishFuture().isDone();
   }
 
   private @Nullable BrokerRegistration findRegistration() {
@@ -185,6 +220,7 @@ final class KafkaServer implements Service {
     public void onMetadataUpdate(
         MetadataDelta delta, MetadataImage newImage, LoaderManifest manifest) {
       image = newImage;
+      beforeMetadataUpdate.run();
     }
   }
 }

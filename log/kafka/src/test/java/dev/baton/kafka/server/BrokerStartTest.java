@@ -3,13 +3,17 @@ package dev.baton.kafka.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.common.Conditions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,54 @@ class BrokerStartTest extends BrokerFaultFixture {
     CompletableFuture.allOf(start, brokers.startBroker(1)).join();
     waitUntilRepaired();
     segment.assertComplete();
+  }
+
+  @Test
+  void brokerThatIsKilledWhileItStartsNeedsOnlyOnePeer() throws IOException {
+    Written segment = writeSegment(5, 1_000);
+    brokers.stopBroker(2);
+    brokers.killBroker(1);
+    byte[] highestPositions = readHighestPositions(1, brokers.startBroker(1));
+    brokers.killBroker(1);
+    Files.write(brokers.getPositionFile(1), highestPositions);
+    // A running leader would count as a complete copy.
+    brokers.stopBroker(0);
+
+    CompletableFuture<Void> start =
+        CompletableFuture.allOf(brokers.startBroker(0), brokers.startBroker(1));
+
+    try {
+      assertThat(start).succeedsWithin(TestBrokers.TIMEOUT);
+    } finally {
+      CompletableFuture.allOf(start, brokers.startBroker(2)).join();
+    }
+    waitUntilRepaired();
+    segment.assertComplete();
+  }
+
+  /** Otherwise it could acknowledge records whose loss its next start would not detect. */
+  @Test
+  void startingFollowerGetsItsListenersBeforeItHasAFetcher() throws IOException {
+    brokers.stopBroker(1);
+    Written segment = writeSegment(5, 1_000);
+    TopicPartition name = new TopicPartition(TOPIC, segment.id().partition());
+    CompletableFuture<Boolean> isFirstCallInTime = new CompletableFuture<>();
+
+    try (KafkaServer server = brokers.createServer(1)) {
+      Conditions.waitUntil("the broker is fenced", TestBrokers.TIMEOUT, server::isBrokerFenced);
+      server.startVerifiedBroker(() ->
+          isFirstCallInTime.complete(
+              server.findPartition(name).filter(found -> found.log().isDefined()).isPresent()
+                  && server
+                      .getReplicaManager()
+                      .replicaFetcherManager()
+                      .fetcherThreadMap()
+                      .isEmpty()));
+    }
+    brokers.startBroker(1).join();
+
+    waitUntilRepaired();
+    assertThat(isFirstCallInTime).isCompletedWithValue(true);
   }
 
   @Test
@@ -72,5 +124,21 @@ class BrokerStartTest extends BrokerFaultFixture {
 
     waitUntilRepaired();
     segment.assertComplete();
+  }
+
+  /** Returns the position file that a kill at the worst moment of {@code start} would leave. */
+  private static byte[] readHighestPositions(int broker, CompletableFuture<Void> start)
+      throws IOException {
+    Path file = brokers.getPositionFile(broker);
+    ByteBuffer highest = ByteBuffer.wrap(Files.readAllBytes(file));
+    while (!start.isDone()) {
+      ByteBuffer current = ByteBuffer.wrap(Files.readAllBytes(file));
+      for (int offset = 0; offset < highest.limit(); offset += Long.BYTES) {
+        highest.putLong(offset, Math.max(highest.getLong(offset), current.getLong(offset)));
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+    start.join();
+    return highest.array();
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.engine.LogServerSettings;
 import dev.baton.engine.LogServerSettings.Server;
 import dev.baton.engine.SharedMemoryFile;
 import dev.baton.kafka.KafkaEngine;
+import dev.baton.kafka.client.BrokerAddresses;
 import dev.baton.log.segment.HealthCheck;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.segment.TestSegments;
@@ -120,9 +121,20 @@ final class TestBrokers implements AutoCloseable {
         task -> Thread.ofPlatform().daemon().start(task));
   }
 
+  /** Starts KRaft on the disk of a stopped broker. */
+  KafkaServer createServer(int index) {
+    return new KafkaServer(
+        BrokerSettings.createProperties(
+            new LogServerSettings("blue", "127.0.0.1", servers),
+            servers.get(index),
+            getDisk(index).resolve("kafka"),
+            access.credentials()),
+        BrokerAddresses.deriveClusterId(access.awaitSettings(), "blue"));
+  }
+
   /** Stops the broker, and then restores what a clean stop changes but SIGKILL does not. */
   void killBroker(int index) throws IOException {
-    Path positionFile = SharedMemoryFile.getPath(servers.get(index).name(), getDisk(index));
+    Path positionFile = getPositionFile(index);
     Path link = positionFile.resolveSibling(positionFile.getFileName() + ".link");
     Path bootFile = getDisk(index).resolve("boot-id");
     byte[] bootId = Files.readAllBytes(bootFile);
@@ -155,6 +167,10 @@ final class TestBrokers implements AutoCloseable {
 
   Path getDisk(int index) {
     return directory.resolve(servers.get(index).name());
+  }
+
+  Path getPositionFile(int index) {
+    return SharedMemoryFile.getPath(servers.get(index).name(), getDisk(index));
   }
 
   String getAddress() {
