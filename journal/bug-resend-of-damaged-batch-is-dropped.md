@@ -23,6 +23,8 @@ Recording a gap as soon as one replica has it was rejected too: after a restore,
 
 A model reviewing the fix saw that after a change of the environment's partitions, the new owner stored the resend without that bit. The former owner's lookup now reports the loss, and the sender sets the bit. If one of the batch's datasets was deleted meanwhile, only the others get it (`ResendTest`).
 
+A model testing this fix saw `acked_events` count a replacement again, 120 for 60 events. The usage totals now skip it (`ReplacementTest.usageCountsALostBatchAndItsReplacementOnce`).
+
 The window also kept no sequence for up to 255 IDs after a restore, whose jump exceeds an offset of 32 bits. It now does.
 
 ## Cost and limits

@@ -49,10 +49,13 @@ final class EnvironmentChanges {
     return !unloggedEntries.isEmpty();
   }
 
-  /** Counts {@code batch}, with which the partition has {@code batchCount} batches. */
+  /**
+   * Counts {@code batch}, with which the partition has {@code batchCount} batches. A replacement
+   * was counted when it was first stored.
+   */
   void countBatch(Batch batch, long batchCount) {
     isCounting = isCounting || features.isEnabled(Feature.USAGE);
-    if (isCounting) {
+    if (isCounting && !batch.isReplacement()) {
       EnvironmentEntry entry = getEntry(batch.environmentId());
       putEntry(
           new EnvironmentEntry(

@@ -14,6 +14,7 @@ import dev.baton.log.map.MappedAppender;
 import dev.baton.log.map.PartitionMap;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.logclient.RemotePartitionedLog;
+import dev.baton.logclient.protocol.UsageMethods;
 import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Tables;
 import java.util.ArrayList;
@@ -56,6 +57,33 @@ class ReplacementTest {
         .map(LoggedBatch::isDuplicate)
         .containsExactly(false, false, false, true);
     assertThat(getGaps().replaced()).isEqualTo(SECOND_BATCH);
+  }
+
+  @Test
+  void usageCountsALostBatchAndItsReplacementOnce() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of()));
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+
+    CompletableFuture<UsageMethods.TotalsReport> report =
+        cluster
+            .rpc()
+            .createClient(cluster.getNode("client").process())
+            .call(
+                SimulatedCluster.toEndpoint(cluster.getCurrentSegment(0).writer()),
+                UsageMethods.TOTALS,
+                "controller",
+                1_000);
+    simulation.advanceTime(1_000);
+
+    assertThat(readBatches(0)).hasSize(4);
+    assertThat(report.resultNow().partitions())
+        .flatMap(UsageMethods.PartitionTotals::flows)
+        .singleElement()
+        .returns(6L, UsageMethods.FlowTotals::events)
+        .returns(30L, UsageMethods.FlowTotals::bytes);
   }
 
   @Test
