@@ -238,6 +238,7 @@ code of its time, so some names in it no longer exist.
 - [senders-4: Rules differed from the manual at boundaries](bug-rule-boundary-cases.md)
 - [K45, K53, K54, K58: Time bounds that were not repeated or not changed](bug-slow-machine.md)
 - [O9: A healthy ingest node failed `/readyz` after another zone's fault](bug-unready-during-election.md)
+- [`abandon` gave up intact records while a handoff was pending](bug-abandon-during-handoff-drops-prefix.md)
 - [audit-2: `abandon` dropped batch IDs that a running replica had](bug-abandon-drops-peer-ids.md)
 - [O7: A node that ran in short bursts was not demoted](bug-bursts-escape-demotion.md)
 - [S8: A cut of one link paused a switch to Kafka](bug-cut-link-fails-kafka-check.md)

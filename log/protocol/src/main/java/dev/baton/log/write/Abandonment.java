@@ -3,6 +3,7 @@ package dev.baton.log.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.common.ConflictException;
+import dev.baton.common.FeatureGate;
 import dev.baton.common.Versioned;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
@@ -13,6 +14,7 @@ import dev.baton.log.route.Route;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
+import dev.baton.log.state.DeduplicationWindow;
 import dev.baton.log.state.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     feature level 3
  * @param intactEnd the end of the records that the log cluster still has, and that readers get
  *     before the gap. Absent if there are none, and below feature level 4
- * @param intactStart present if those records are in the pending successor, on another log cluster,
- *     and then their start
+ * @param intactStart present if those records are in the pending successor, and then their start
  * @param predecessors absent below feature level 4, where only those on other log clusters are read
  */
 public record Abandonment(
@@ -52,7 +53,8 @@ public record Abandonment(
   /**
    * What is left of the ended segments.
    *
-   * @param segments each in the state that the abandonment will give it
+   * @param segments each in the state that the abandonment will give it. They include the lost
+   *     segment if both it and its pending successor keep records
    * @param retainedStart no record from here on is trimmed
    */
   public record Predecessors(List<Segment> segments, Position retainedStart) {}
@@ -104,7 +106,11 @@ public record Abandonment(
                                       resumeAfterGap(
                                           context,
                                           state,
-                                          Stream.concat(readRuns.stream(), loggedRuns.stream())
+                                          Stream.of(
+                                                  readRuns,
+                                                  loggedRuns,
+                                                  copyMissingRuns(standbyState, state))
+                                              .flatMap(List::stream)
                                               .toList()),
                                   context.loop()),
                       context.loop());
@@ -138,6 +144,14 @@ public record Abandonment(
         .thenApply(_ -> state);
   }
 
+  /** A replayed state lacks the IDs of the lost segments, which the standby may have. */
+  private static List<IdRun> copyMissingRuns(PartitionState standbyState, PartitionState state) {
+    DeduplicationWindow window = standbyState.window();
+    return state.end().equals(standbyState.end())
+        ? List.of()
+        : window.copyRuns(0, window.idCount(), FeatureGate.ALL_ENABLED);
+  }
+
   private CompletableFuture<ResumedSegment> resumeAfterGap(
       WriterContext context, PartitionState state, List<IdRun> readRuns) {
     List<SequenceRange> ranges =
@@ -162,9 +176,7 @@ public record Abandonment(
         .thenApply(next -> new ResumedSegment(next, resumed.resultNow()));
   }
 
-  /**
-   * Returns a route on which a replay reads the pending successor, and nothing of the lost cluster.
-   */
+  /** Returns a route on which a replay reads no ended segment of the lost cluster. */
   private Route skipLostCluster(Route route) {
     Route begun = beginPending(route);
     return begun.withSegments(markAbandoned(begun.segments(), route.currentSegment().logCluster()));
@@ -184,7 +196,7 @@ public record Abandonment(
   private static List<Segment> markAbandoned(List<Segment> segments, String lostCluster) {
     return segments.stream()
         .map(listed ->
-            listed.logCluster().equals(lostCluster)
+            listed.logCluster().equals(lostCluster) && listed.end() != null
                 ? listed.withState(new SegmentState.Abandoned(requireNonNull(listed.end())))
                 : listed)
         .toList();
@@ -197,11 +209,19 @@ public record Abandonment(
         intactStart == null
             ? gapEnd
             : new Checkpoint(gapEnd.position(), intactStart.sequence(), intactStart.checksum());
+    List<LostRange> ranges =
+        Stream.ofNullable(predecessors)
+            .flatMap(surviving -> surviving.segments().stream())
+            .filter(listed -> listed.id().equals(segment))
+            .findFirst()
+            .map(Segment::listLostRanges)
+            .orElseGet(() -> listLostSuffix(end));
     return route
         .pendingSegment()
         .map(pending ->
             route.withSuccessor(
-                new SegmentState.Abandoned(end), pending.withState(new SegmentState.Open())))
+                new SegmentState.Abandoned(end, ranges),
+                pending.withState(new SegmentState.Open())))
         .orElse(route);
   }
 
@@ -212,10 +232,15 @@ public record Abandonment(
     if (intactStart != null) {
       ranges.add(new LostRange(0, intactStart.sequence(), intactStart));
     }
-    if (intactEnd != null) {
-      ranges.add(new LostRange(intactEnd.position().offset(), intactEnd.sequence(), end));
-    }
+    ranges.addAll(listLostSuffix(end));
     return begun.withSuccessor(new SegmentState.Abandoned(end, ranges), next);
+  }
+
+  /** Returns the range from {@code intactEnd} to {@code end}, if both are in the same segment. */
+  private List<LostRange> listLostSuffix(Checkpoint end) {
+    return intactEnd == null || intactEnd.position().epoch() != end.position().epoch()
+        ? List.of()
+        : List.of(new LostRange(intactEnd.position().offset(), intactEnd.sequence(), end));
   }
 
   private Checkpoint createEnd(SegmentId id) {

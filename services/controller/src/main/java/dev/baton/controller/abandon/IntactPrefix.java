@@ -4,6 +4,7 @@ import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
 import dev.baton.log.format.LogRecord;
 import dev.baton.log.format.RecordCodec;
+import dev.baton.log.route.LostRange;
 import dev.baton.log.route.Segment;
 import dev.baton.log.route.SegmentState;
 import dev.baton.log.segment.SegmentId;
@@ -19,33 +20,54 @@ import org.jspecify.annotations.Nullable;
  * get them before the gap. The writer may have acked later ones, so there always is a gap.
  *
  * @param successorStart present if they are in the pending successor, and then their start
+ * @param predecessorEnd present if the segment before that successor has intact records too, and
+ *     then their end
  */
-record IntactPrefix(@Nullable Checkpoint successorStart, Checkpoint end) {
+record IntactPrefix(
+    @Nullable Checkpoint successorStart, Checkpoint end, @Nullable Checkpoint predecessorEnd) {
   /** Completes with nothing if no record is left. Changes no record. */
   static CompletableFuture<Optional<IntactPrefix>> findPrefix(
       SegmentProbe probe, PartitionDamage damage, boolean hasQuorum) {
     Segment segment = damage.route().currentSegment();
-    Segment pending = damage.route().pendingSegment().orElse(null);
     if (!damage.isCurrentSegmentLost() || !damage.isWriterLost()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    if (pending != null && !pending.logCluster().equals(segment.logCluster())) {
-      return findInSuccessor(probe, pending);
+    CompletableFuture<Optional<Checkpoint>> ownEnd =
+        hasQuorum
+            ? findIntactEnd(probe, segment)
+            : CompletableFuture.completedFuture(Optional.empty());
+    return damage
+        .route()
+        .pendingSegment()
+        .filter(pending -> hasQuorum || !pending.logCluster().equals(segment.logCluster()))
+        .map(pending ->
+            findInSuccessor(probe, pending, pending.logCluster().equals(segment.logCluster())))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()))
+        .thenCombine(
+            ownEnd,
+            (inSuccessor, end) ->
+                inSuccessor
+                    .map(later ->
+                        new IntactPrefix(later.successorStart(), later.end(), end.orElse(null)))
+                    .or(() -> end.map(own -> new IntactPrefix(null, own, null))));
+  }
+
+  /**
+   * Returns {@code segment} as the abandonment will end it, if both it and its pending successor
+   * keep records.
+   */
+  Optional<Segment> abandonPredecessor(Segment segment) {
+    if (successorStart == null || predecessorEnd == null) {
+      return Optional.empty();
     }
-    if (!hasQuorum || pending != null) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return probe
-        .stores()
-        .getStore(segment.logCluster())
-        .thenCompose(store -> store.findIntactEnd(segment.id()))
-        .thenCompose(offset ->
-            offset == 0
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : probe
-                    .readRecord(segment, offset - 1)
-                    .thenApply(last ->
-                        decodeEnd(segment.id(), last).map(end -> new IntactPrefix(null, end))));
+    Checkpoint gapEnd =
+        new Checkpoint(
+            new Position(segment.id().epoch(), SegmentState.Abandoned.UNKNOWN_OFFSET),
+            successorStart.sequence(),
+            successorStart.checksum());
+    LostRange suffix =
+        new LostRange(predecessorEnd.position().offset(), predecessorEnd.sequence(), gapEnd);
+    return Optional.of(segment.withState(new SegmentState.Abandoned(gapEnd, List.of(suffix))));
   }
 
   /**
@@ -60,16 +82,48 @@ record IntactPrefix(@Nullable Checkpoint successorStart, Checkpoint end) {
         .orElseGet(CompletableFuture::allOf);
   }
 
-  /** The writer continues there once its marker is confirmed, before the route shows that. */
+  private static CompletableFuture<Optional<Checkpoint>> findIntactEnd(
+      SegmentProbe probe, Segment segment) {
+    return probe
+        .stores()
+        .getStore(segment.logCluster())
+        .thenCompose(store -> store.findIntactEnd(segment.id()))
+        .thenCompose(offset -> readEnd(probe, segment, offset));
+  }
+
+  /** Leaves out a marker, because the segment ends in a gap. */
+  private static CompletableFuture<Optional<Checkpoint>> readEnd(
+      SegmentProbe probe, Segment segment, long endOffset) {
+    if (endOffset == 0) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return probe
+        .readRecord(segment, endOffset - 1)
+        .thenCompose(last ->
+            RecordCodec.decodeRecord(segment.id(), last) instanceof LogRecord.Marker
+                ? readEnd(probe, segment, endOffset - 1)
+                : CompletableFuture.completedFuture(decodeEnd(segment.id(), last)));
+  }
+
+  /**
+   * The writer continues there once its marker is confirmed, before the route shows that.
+   *
+   * @param isOnLostCluster whether {@code pending} may have lost records too
+   */
   private static CompletableFuture<Optional<IntactPrefix>> findInSuccessor(
-      SegmentProbe probe, Segment pending) {
+      SegmentProbe probe, Segment pending, boolean isOnLostCluster) {
     return probe
         .readLastRecord(pending)
         .thenCompose(last ->
-            last.flatMap(record -> decodeEnd(pending.id(), record))
+            last.isEmpty() && isOnLostCluster
+                ? findIntactEnd(probe, pending)
+                : CompletableFuture.completedFuture(
+                    last.flatMap(record -> decodeEnd(pending.id(), record))))
+        .thenCompose(found ->
+            found
                 .map(end ->
                     findFirstStamp(probe, pending, 0, end.position().offset())
-                        .thenApply(first -> first.map(start -> new IntactPrefix(start, end))))
+                        .thenApply(first -> first.map(start -> new IntactPrefix(start, end, null))))
                 .orElse(CompletableFuture.completedFuture(Optional.empty())));
   }
 

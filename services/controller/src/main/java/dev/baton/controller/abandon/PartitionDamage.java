@@ -199,7 +199,13 @@ record PartitionDamage(
 
   /** Returns the ended segments, with all that is left of the lost ones. */
   List<Segment> listPredecessors() {
-    return abandonEndedSegments(route, Long.MIN_VALUE).segments().stream()
+    Route abandoned = abandonEndedSegments(route, Long.MIN_VALUE);
+    return Optional.ofNullable(intact)
+        .flatMap(prefix -> prefix.abandonPredecessor(route.currentSegment()))
+        .map(abandoned::withSegment)
+        .orElse(abandoned)
+        .segments()
+        .stream()
         .filter(segment -> segment.end() != null)
         .toList();
   }
@@ -249,7 +255,11 @@ record PartitionDamage(
                 findRetainedEvents(segment).map(RetainedEvents::firstSequence).orElse(endSequence));
         if (segment.end() == null && intact != null) {
           if (intact.successorStart() != null) {
-            ranges.add(new SequenceRange(firstSequence, intact.successorStart().sequence()));
+            Checkpoint keptEnd = intact.predecessorEnd();
+            ranges.add(
+                new SequenceRange(
+                    keptEnd == null ? firstSequence : keptEnd.sequence(),
+                    intact.successorStart().sequence()));
           }
           ranges.add(new SequenceRange(intact.end().sequence(), endSequence));
         } else if (lostRanges.isEmpty()) {

@@ -43,6 +43,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +175,56 @@ class ClusterAbandonmentTest {
             Segment.ofOpen(new SegmentId(0, 2, 7), "green", "ingest-1")));
     assertThat(salvage.abandonLogCluster("blue", true).consumers()).isEmpty();
     assertThat(forcedEnds).containsExactly(endOffset);
+  }
+
+  /** The first segment has 95 records and then its marker. The successor has a header at least. */
+  @ParameterizedTest
+  @CsvSource({"1, 95", "4, 104"})
+  void keepsIntactPrefixesDuringAHandoffWithinTheCluster(
+      long successorEndOffset, long endSequence) {
+    cluster.prepareHandoff(0, "blue");
+    Segment pending = cluster.getEntry(Tables.ROUTES, 0).pendingSegment().orElseThrow();
+    SegmentStore damaged =
+        createUnfenceableStore(
+            0,
+            id -> id.equals(pending.id()) ? successorEndOffset : 96,
+            (id, offset) -> {
+              long sequence = FakeCluster.createCheckpoint(id.epoch(), offset + 1).sequence();
+              if (offset == 0) {
+                return new LogRecord.Header(id);
+              }
+              return offset == 95
+                  ? new LogRecord.Marker(createStamp(95), pending)
+                  : new LogRecord.Group(createStamp(sequence), List.of(), List.of());
+            },
+            new CopyOnWriteArrayList<>());
+
+    LossReport report =
+        new ClusterAbandonment(
+                cluster.metadata,
+                rpc,
+                name ->
+                    name.equals("blue")
+                        ? completedFuture(damaged)
+                        : cluster.getStores().getStore(name),
+                cluster::takeSnapshot,
+                FeatureGate.ALL_ENABLED,
+                0)
+            .abandonLogCluster("blue", true);
+
+    boolean keepsSuccessor = successorEndOffset > 1;
+    assertThat(report.consumers())
+        .contains(new ConsumerLoss("user:export", 0, 95, keepsSuccessor ? 7 : 0));
+    Abandonment command =
+        commands.stream().filter(sent -> sent.segment().partition() == 0).findFirst().orElseThrow();
+    assertThat(command.intactEnd())
+        .isEqualTo(
+            new Checkpoint(
+                keepsSuccessor ? new Position(2, 4) : new Position(1, 95), endSequence, 0));
+    assertThat(command.predecessors().segments())
+        .flatMap(Segment::listLostRanges)
+        .map(LostRange::firstOffset)
+        .isEqualTo(keepsSuccessor ? List.of(95L) : List.of());
   }
 
   @Test
@@ -322,21 +375,41 @@ class ClusterAbandonmentTest {
    */
   private static SegmentStore createUnfenceableStore(
       int partition, long endOffset, long endSequence, List<Long> forcedEnds) {
-    RecordState stamp = new RecordState(endSequence, 0, 0, 0, 0, Checkpoint.START.position());
-    SegmentRecord last =
-        new SegmentRecord(
-            endOffset - 1,
-            RecordCodec.encodeRecord(new LogRecord.Group(stamp, List.of(), List.of())));
-    SegmentReader reader =
-        createProxy(
-            SegmentReader.class,
-            (_, method, _) ->
-                method.getName().equals("close") ? null : completedFuture(List.of(last)));
+    return createUnfenceableStore(
+        partition,
+        _ -> endOffset,
+        (_, _) -> new LogRecord.Group(createStamp(endSequence), List.of(), List.of()),
+        forcedEnds);
+  }
+
+  private static RecordState createStamp(long sequence) {
+    return new RecordState(sequence, 0, 0, 0, 0, Checkpoint.START.position());
+  }
+
+  private static SegmentReader createReader(LongFunction<LogRecord> records) {
+    return createProxy(
+        SegmentReader.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("close")) {
+            return null;
+          }
+          long offset = (Long) arguments[0];
+          return completedFuture(
+              List.of(new SegmentRecord(offset, RecordCodec.encodeRecord(records.apply(offset)))));
+        });
+  }
+
+  private static SegmentStore createUnfenceableStore(
+      int partition,
+      ToLongFunction<SegmentId> endOffsets,
+      BiFunction<SegmentId, Long, LogRecord> records,
+      List<Long> forcedEnds) {
     return createProxy(
         SegmentStore.class,
         (_, method, arguments) ->
             switch (method.getName()) {
-              case "openReader" -> reader;
+              case "openReader" ->
+                  createReader(offset -> records.apply((SegmentId) arguments[0], offset));
               case "findLostOffsets" -> completedFuture(Map.of());
               case "listSegments" -> completedFuture(List.of(new SegmentId(partition, 1, 7)));
               case "probeServers" -> completedFuture(Availability.ALL_SERVERS);
@@ -347,7 +420,9 @@ class ClusterAbandonmentTest {
                               "durability", HealthCheck.Outcome.FAILED, "damaged", "")));
               case "findIntactEnd" ->
                   completedFuture(
-                      ((SegmentId) arguments[0]).partition() == partition ? endOffset : 0L);
+                      ((SegmentId) arguments[0]).partition() == partition
+                          ? endOffsets.applyAsLong((SegmentId) arguments[0])
+                          : 0L);
               case "forceEnd" ->
                   CompletableFuture.runAsync(() -> forcedEnds.add((Long) arguments[1]));
               default ->

@@ -185,15 +185,7 @@ class AbandonmentTest {
           cluster.putEntry(Tables.ROUTES, "0", before.withPending(successor));
           cluster.listNodeNames().forEach(cluster::startNode);
           simulation.advanceTime(10_000);
-          SegmentStore green = cluster.getLogCluster("green").store();
-          List<Checkpoint> prefixes =
-              green
-                  .openReader(successor.id())
-                  .readRecords(0, green.fenceSegment(successor.id()).join(), 1 << 20)
-                  .join()
-                  .stream()
-                  .flatMap(record -> RecordCodec.decodePrefix(successor.id(), record).stream())
-                  .toList();
+          List<Checkpoint> prefixes = listPrefixes(cluster, successor);
 
           sendAbandonment(
               cluster,
@@ -220,6 +212,157 @@ class AbandonmentTest {
               .map(logged -> logged.batch().id().low())
               .containsExactly(2L, 1L, 3L);
         });
+  }
+
+  /** Batch 1 is intact in the first segment, 2 is lost, and 3 is in the pending successor. */
+  @Test
+  void readersGetTheIntactPrefixBeforeAPendingSuccessorOnTheSameCluster() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+          PartitionedLog log = cluster.startNode("client").log();
+          appendBatch(simulation, log, 1);
+          Checkpoint ownEnd =
+              readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+          appendBatch(simulation, log, 2);
+          Route before = cluster.findRoute(0).orElseThrow();
+          Segment first = before.currentSegment();
+          assertThat(simulation.advanceUntil(20_000, cluster.stopNode("ingest-0")::isDone))
+              .isTrue();
+          simulation.advanceTime(2_000);
+          appendBatch(simulation, log, 3);
+          Segment successor = cluster.getCurrentSegment(0);
+          cluster.listNodeNames().forEach(name -> cluster.getNode(name).process().crash());
+          List<Checkpoint> prefixes = listPrefixes(cluster, successor);
+          cluster
+              .getLogCluster("blue")
+              .store()
+              .setReadFilter((id, records) ->
+                  id.equals(first.id()) && records.getLast().offset() >= ownEnd.position().offset()
+                      ? CompletableFuture.failedFuture(new LostRecordsException("no server has it"))
+                      : CompletableFuture.completedFuture(records));
+          cluster.putEntry(Tables.ROUTES, "0", before.withPending(successor));
+          cluster.listNodeNames().forEach(cluster::startNode);
+          simulation.advanceTime(10_000);
+          boolean keepsSuccessor = simulation.drawBoolean(0.5);
+          Checkpoint gapEnd =
+              new Checkpoint(
+                  new Position(first.id().epoch(), SegmentState.Abandoned.UNKNOWN_OFFSET),
+                  prefixes.getFirst().sequence(),
+                  prefixes.getFirst().checksum());
+          Segment abandoned =
+              first.withState(
+                  new SegmentState.Abandoned(
+                      gapEnd, List.of(new LostRange(ownEnd.position().offset(), 1, gapEnd))));
+
+          sendAbandonment(
+              cluster,
+              new Abandonment(
+                  first.id(),
+                  keepsSuccessor ? 3 : 1,
+                  RESUME_SEQUENCE,
+                  "green",
+                  null,
+                  List.of(
+                      new SequenceRange(1, 2),
+                      new SequenceRange(keepsSuccessor ? 3 : 2, Long.MAX_VALUE)),
+                  null,
+                  keepsSuccessor ? prefixes.getLast() : ownEnd,
+                  keepsSuccessor ? prefixes.getFirst() : null,
+                  new Abandonment.Predecessors(
+                      keepsSuccessor ? List.of(abandoned) : List.of(),
+                      Checkpoint.START.position())));
+          PartitionedLog restartedLog = cluster.getNode("client").log();
+          List.of(1, 2, 3, 4).forEach(number -> appendBatch(simulation, restartedLog, number));
+
+          List<ReadResult> results =
+              readUntil(
+                  simulation,
+                  restartedLog,
+                  Checkpoint.START,
+                  RESUME_SEQUENCE + (keepsSuccessor ? 2 : 3));
+          assertThat(results.stream().map(ReadResult::gap).filter(Objects::nonNull).toList())
+              .isEqualTo(
+                  keepsSuccessor
+                      ? List.of(new SequenceRange(1, 2), new SequenceRange(3, RESUME_SEQUENCE))
+                      : List.of(new SequenceRange(1, RESUME_SEQUENCE)));
+          assertThat(results)
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .isEqualTo(keepsSuccessor ? List.of(1L, 3L, 2L, 4L) : List.of(1L, 2L, 3L, 4L));
+        });
+  }
+
+  /**
+   * The writer is lost before the successor has a whole snapshot. A replica has the earlier
+   * batches, and only the standby has their IDs. It has not heard of the successor's batch.
+   */
+  @Test
+  void standbyThatLagsBehindTheIntactRecordsKeepsItsBatchIds() {
+    int batchCount = 2_500;
+    long endSequence = 2L * batchCount + 1;
+    long resumeSequence = endSequence + RESUME_SEQUENCE;
+    Simulation.runSeeds(
+        5,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 1, WriterLimits.DEFAULT);
+          PartitionedLog writerLog = cluster.getNode("ingest-0").log();
+          appendBatches(simulation, writerLog, 0, batchCount);
+          simulation.advanceTime(2_000);
+          Route before = cluster.findRoute(0).orElseThrow();
+          cluster.sendHandoff(0, "green", List.of());
+          assertThat(
+                  simulation.advanceUntil(
+                      2_000, () -> cluster.getCurrentSegment(0).id().epoch() > 1))
+              .isTrue();
+          Segment successor = cluster.getCurrentSegment(0);
+          List.of("ingest-1", "ingest-2")
+              .forEach(peer -> cluster.network().cutLink(peer, "ingest-0"));
+          assertThat(simulation.advanceUntil(500, sendBatch(writerLog, batchCount)::isDone))
+              .isTrue();
+          cluster.getNode("ingest-0").process().crash();
+          cluster.getLogCluster("blue").setFault(Fault.DEAD);
+          cluster.putEntry(Tables.ROUTES, "0", before.withPending(successor));
+          simulation.advanceTime(10_000);
+          List<Checkpoint> prefixes = listPrefixes(cluster, successor);
+
+          sendAbandonment(
+              cluster,
+              new Abandonment(
+                  before.currentSegment().id(),
+                  endSequence,
+                  resumeSequence,
+                  "green",
+                  3,
+                  List.of(new SequenceRange(endSequence, Long.MAX_VALUE)),
+                  null,
+                  prefixes.getLast(),
+                  prefixes.getFirst(),
+                  null));
+          PartitionedLog log = cluster.startNode("client").log();
+          appendBatches(simulation, log, 0, batchCount + 1);
+          appendBatch(simulation, log, batchCount + 1);
+
+          assertThat(readUntil(simulation, log, prefixes.getLast(), resumeSequence + 1))
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .as("batches after the gap")
+              .containsExactly(batchCount + 1L);
+        });
+  }
+
+  /** Fences {@code segment}, and returns the checkpoint after each of its stamped records. */
+  private static List<Checkpoint> listPrefixes(SimulatedCluster cluster, Segment segment) {
+    SegmentStore store = cluster.getLogCluster(segment.logCluster()).store();
+    return store
+        .openReader(segment.id())
+        .readRecords(0, store.fenceSegment(segment.id()).join(), 1 << 20)
+        .join()
+        .stream()
+        .flatMap(record -> RecordCodec.decodePrefix(segment.id(), record).stream())
+        .toList();
   }
 
   @Test
@@ -696,8 +839,13 @@ class AbandonmentTest {
 
   private static List<ReadResult> readUntil(
       Simulation simulation, PartitionedLog log, Checkpoint from, long sequence) {
+    return readUntil(simulation, log, 0, from, sequence);
+  }
+
+  private static List<ReadResult> readUntil(
+      Simulation simulation, PartitionedLog log, int partition, Checkpoint from, long sequence) {
     List<ReadResult> results = new ArrayList<>();
-    try (PartitionCursor cursor = log.openCursor(0, from)) {
+    try (PartitionCursor cursor = log.openCursor(partition, from)) {
       do {
         CompletableFuture<ReadResult> read = cursor.readNext();
         simulation.advanceUntil(5_000, read::isDone);
