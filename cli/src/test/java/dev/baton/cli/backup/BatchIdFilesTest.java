@@ -30,6 +30,7 @@ import dev.baton.replica.file.UnsyncedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +98,37 @@ class BatchIdFilesTest {
     assertThat(new FlushedBatchIds(directory).streamFiles(new AbandonMethods.IdRequest(0, 0)))
         .map(runs -> runs.getFirst().getEndSequence(0))
         .containsExactly(2L, 3L, 4L);
+  }
+
+  /** The last two copies are attempts of one repair. */
+  @Test
+  void servesEachCopiedIdWithEventsOnceAfterARestart(@TempDir Path directory) throws IOException {
+    FlushedBatchIds store = new FlushedBatchIds(directory);
+    store.saveCopiedRuns(0, createRuns(100, 200), 0).join();
+    store.saveCopiedRuns(0, createRuns(1, 150), 1_000).join();
+    store.saveCopiedRuns(0, createRuns(190, BATCH_COUNT), 1_000).join();
+    writeReplica(directory);
+
+    List<Long> served = new ArrayList<>();
+    List<IdRun> page;
+    do {
+      page =
+          new FlushedBatchIds(directory)
+              .readCopiedRuns(
+                  new AbandonMethods.IdRequest(0, served.isEmpty() ? 0 : served.getLast()))
+              .join();
+      page.forEach(run -> Arrays.stream(run.endSequences()).forEach(served::add));
+    } while (!page.isEmpty());
+
+    assertThat(served).isEqualTo(LongStream.rangeClosed(11, 40_000).boxed().toList());
+    assertThat(store.streamFiles(new AbandonMethods.IdRequest(0, 0))).hasSize(2);
+    store.saveRuns(0, List.of(), 20 * 60_000).join();
+    assertThat(store.streamFiles(new AbandonMethods.IdRequest(0, 0))).isEmpty();
+  }
+
+  private static List<IdRun> createRuns(int firstSequence, int lastSequence) {
+    long[] sequences = LongStream.rangeClosed(firstSequence, lastSequence).toArray();
+    return List.of(new IdRun(0, 0, new long[2 * sequences.length], sequences));
   }
 
   /** Returns what a node serves that has saved an ID for each sequence. */

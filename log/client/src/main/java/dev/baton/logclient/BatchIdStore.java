@@ -21,4 +21,13 @@ public interface BatchIdStore {
    * Replies as {@link AbandonMethods#READ_IDS} does, with IDs whose events the replica has stored.
    */
   CompletableFuture<List<IdRun>> readRuns(AbandonMethods.IdRequest request);
+
+  /**
+   * Like {@link #saveRuns}, for IDs from a peer, which may overlap any others. It may run at the
+   * same time as that method.
+   */
+  CompletableFuture<Void> saveCopiedRuns(int partition, List<IdRun> runs, long elapsedMs);
+
+  /** Like {@link #readRuns}, for the IDs of {@link #saveCopiedRuns}. */
+  CompletableFuture<List<IdRun>> readCopiedRuns(AbandonMethods.IdRequest request);
 }

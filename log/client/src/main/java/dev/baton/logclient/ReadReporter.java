@@ -4,6 +4,7 @@ import dev.baton.common.DeadlineTimer;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
+import dev.baton.common.Futures;
 import dev.baton.common.MemoryPool;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.Position;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the writers how far this process's replicas have read and flushed, which lets them evict
@@ -29,11 +32,13 @@ import org.jspecify.annotations.Nullable;
  * about once a second. It also keeps the IDs of what they have read. Confined to its loop.
  */
 final class ReadReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadReporter.class);
   private static final long INTERVAL_MS = 250;
   private static final int MAX_REPLY_ID_COUNT = 65_536;
 
   private final EventLoop loop;
   private final FeatureGate features;
+  private final WriterTransport transport;
   private final WriterDirectory directory;
   private final BatchedPoll<ReadProgress, ReadProgress> poll;
   private final BatchedPoll<ReadProgress, ReadProgress> flushPoll;
@@ -51,6 +56,7 @@ final class ReadReporter {
       EventLoop loop, FeatureGate features, WriterTransport transport, WriterDirectory directory) {
     this.loop = loop;
     this.features = features;
+    this.transport = transport;
     this.directory = directory;
     this.poll = new BatchedPoll<>(loop, transport, WriterMethods.READ_PROGRESS, (_, _, _, _) -> {});
     this.flushPoll =
@@ -120,7 +126,29 @@ final class ReadReporter {
                 .thenApplyAsync(
                     saved ->
                         selectEarlierRuns(batchIds.copyRuns(request, MAX_REPLY_ID_COUNT), saved),
-                    loop));
+                    loop)
+                .thenCombine(newStore.readCopiedRuns(request), BatchIdPages::mergePages));
+  }
+
+  /** Thread-safe. Without the IDs, a resend is stored twice only if the log is lost too. */
+  CompletableFuture<Void> copyBatchIds(String nodeName, AbandonMethods.IdRequest request) {
+    BatchIdStore target = store;
+    if (target == null || !features.isEnabled(Feature.BATCH_ID_REMOVAL)) {
+      return CompletableFuture.allOf();
+    }
+    int partition = request.partition();
+    return CompletableFuture.allOf()
+        .thenComposeAsync(_ -> BatchIdPages.fetchAllPages(loop, transport, nodeName, request), loop)
+        .thenComposeAsync(
+            runs -> target.saveCopiedRuns(partition, runs, batchIds.getElapsedMs(partition)), loop)
+        .exceptionally(failure -> {
+          LOG.warn(
+              "Cannot copy the batch IDs of partition {} from {}: {}",
+              partition,
+              nodeName,
+              Futures.unwrapCause(failure).toString());
+          return null;
+        });
   }
 
   private static List<IdRun> selectEarlierRuns(List<IdRun> read, List<IdRun> saved) {

@@ -30,6 +30,7 @@ import dev.baton.log.route.RouteStore;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStores;
+import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.logclient.protocol.MapCondition;
 import dev.baton.logclient.protocol.RetainedRead;
 import dev.baton.logclient.protocol.WriterMethods;
@@ -209,6 +210,13 @@ public final class RemotePartitionedLog implements PartitionedLog, FencedLog, Se
       @Override
       public PartitionCursor openCursor(int partition, Checkpoint from) {
         return readReporter.wrapCursor(partition, log.openReader(partition, from));
+      }
+
+      @Override
+      public CompletableFuture<Void> copyBatchIds(
+          int partition, String nodeName, long fromSequence) {
+        return readReporter.copyBatchIds(
+            nodeName, new AbandonMethods.IdRequest(partition, fromSequence));
       }
     };
   }

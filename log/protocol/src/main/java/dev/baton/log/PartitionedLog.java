@@ -13,4 +13,13 @@ public interface PartitionedLog {
 
   /** Opens a cursor whose first batch is the first one after the prefix {@code from}. */
   PartitionCursor openCursor(int partition, Checkpoint from);
+
+  /**
+   * Saves the batch IDs above {@code fromSequence} that the query node {@code nodeName} has, for a
+   * replica that will copy their events instead of reading them. Never fails. Calls for one
+   * partition must not overlap.
+   */
+  default CompletableFuture<Void> copyBatchIds(int partition, String nodeName, long fromSequence) {
+    return CompletableFuture.allOf();
+  }
 }

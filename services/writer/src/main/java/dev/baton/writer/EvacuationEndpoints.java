@@ -4,13 +4,13 @@ import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
-import dev.baton.log.format.IdRun;
 import dev.baton.log.route.Segment;
 import dev.baton.log.segment.SegmentId;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.SegmentStore;
 import dev.baton.log.write.Abandonment;
 import dev.baton.log.write.RetainedRecords;
+import dev.baton.logclient.BatchIdPages;
 import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.logclient.protocol.ReadProgress;
 import dev.baton.logclient.protocol.RetainedRead;
@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Answers the calls that follow the failure of a log cluster. Confined to the host's loop. */
 record EvacuationEndpoints(
@@ -31,8 +30,6 @@ record EvacuationEndpoints(
     List<PartitionAgent> agents,
     EvacuationPolicy policy,
     CopyScheduler copies) {
-  private static final long READ_IDS_TIMEOUT_MS = 5_000;
-
   void serveMethods(NodeContext node) {
     WriterTransport transport = host.transport();
     transport.serveMethod(node, WriterMethods.READ, this::handleRead);
@@ -54,33 +51,16 @@ record EvacuationEndpoints(
   /** A replica may have batches that the standby has not heard of. */
   private CompletableFuture<Integer> handleAbandonment(Abandonment command) {
     PartitionAgent agent = agents.get(command.segment().partition());
-    long fromSequence = agent.state().window().getLastSequence();
+    AbandonMethods.IdRequest request =
+        new AbandonMethods.IdRequest(agent.partition(), agent.state().window().getLastSequence());
     return Futures.collectAll(
             Objects.requireNonNullElse(command.readers(), List.<String>of()).stream()
-                .map(reader -> fetchIds(reader, agent.partition(), fromSequence))
+                .map(reader ->
+                    BatchIdPages.fetchAllPages(host.loop(), host.transport(), reader, request))
                 .toList())
         .thenComposeAsync(
             replies ->
                 agent.abandonSegment(command, replies.stream().flatMap(List::stream).toList()),
-            host.loop());
-  }
-
-  private CompletableFuture<List<IdRun>> fetchIds(String reader, int partition, long fromSequence) {
-    return host.transport()
-        .callNode(
-            reader,
-            AbandonMethods.READ_IDS,
-            new AbandonMethods.IdRequest(partition, fromSequence),
-            READ_IDS_TIMEOUT_MS)
-        .thenComposeAsync(
-            runs -> {
-              if (runs.isEmpty()) {
-                return CompletableFuture.completedFuture(runs);
-              }
-              long lastSequence = runs.getLast().getEndSequence(runs.getLast().idCount() - 1);
-              return fetchIds(reader, partition, lastSequence)
-                  .thenApply(later -> Stream.concat(runs.stream(), later.stream()).toList());
-            },
             host.loop());
   }
 

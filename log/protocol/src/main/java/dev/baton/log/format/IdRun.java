@@ -58,6 +58,31 @@ public record IdRun(long firstIndex, long logTimeMs, long[] words, long[] endSeq
     return new IdRun(firstIndex, logTimeMs, words, endSequences);
   }
 
+  /**
+   * Returns each ID whose end sequence is strictly between the bounds once, in log order. A run may
+   * span IDs that only another has, because its replica skipped ahead by a copy.
+   */
+  public static List<IdRun> mergeBySequence(
+      List<IdRun> runs, long lowerSequence, long upperSequence, long logTimeMs) {
+    long[] sequences =
+        runs.stream()
+            .flatMapToLong(run -> Arrays.stream(run.endSequences()))
+            .filter(sequence -> sequence > lowerSequence && sequence < upperSequence)
+            .sorted()
+            .distinct()
+            .toArray();
+    long[] words = new long[2 * sequences.length];
+    for (IdRun run : runs) {
+      for (int offset = 0; offset < run.idCount(); offset++) {
+        int index = Arrays.binarySearch(sequences, run.getEndSequence(offset));
+        if (index >= 0) {
+          System.arraycopy(run.words(), 2 * offset, words, 2 * index, 2);
+        }
+      }
+    }
+    return sequences.length == 0 ? List.of() : List.of(new IdRun(0, logTimeMs, words, sequences));
+  }
+
   public int idCount() {
     return words.length / 2;
   }

@@ -7,7 +7,6 @@ import dev.baton.log.SequenceRange;
 import dev.baton.log.format.IdRun;
 import dev.baton.log.format.RecordState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -134,30 +133,8 @@ public final class PartitionState {
     return runs;
   }
 
-  /**
-   * Returns each ID whose end sequence is strictly between the bounds once, in log order. A run may
-   * span IDs that only another has, because its replica skipped ahead by a copy.
-   */
   private List<IdRun> selectIdsBetween(List<IdRun> runs, long lowerSequence, long upperSequence) {
-    long[] sequences =
-        runs.stream()
-            .flatMapToLong(run -> Arrays.stream(run.endSequences()))
-            .filter(sequence -> sequence > lowerSequence && sequence < upperSequence)
-            .sorted()
-            .distinct()
-            .toArray();
-    long[] words = new long[2 * sequences.length];
-    for (IdRun run : runs) {
-      for (int offset = 0; offset < run.idCount(); offset++) {
-        int index = Arrays.binarySearch(sequences, run.getEndSequence(offset));
-        if (index >= 0) {
-          System.arraycopy(run.words(), 2 * offset, words, 2 * index, 2);
-        }
-      }
-    }
-    return sequences.length == 0
-        ? List.of()
-        : List.of(new IdRun(0, stamp.logTimeMs(), words, sequences));
+    return IdRun.mergeBySequence(runs, lowerSequence, upperSequence, stamp.logTimeMs());
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.Backoff;
 import dev.baton.common.BatonException;
+import dev.baton.common.Futures;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
@@ -311,6 +312,7 @@ final class ReplicaRecovery {
     List<String> failures = new ArrayList<>();
     for (Peers.Copy copy : copies) {
       try {
+        copyBatchIds(copy);
         long copiedBytes = repair.copyFrom(copy);
         if (copiedBytes > 0) {
           context.metrics().rebuilds.increment();
@@ -322,6 +324,23 @@ final class ReplicaRecovery {
       }
     }
     return failures;
+  }
+
+  /** The IDs go first, because nothing would copy them after a crash that follows the events. */
+  private void copyBatchIds(Peers.Copy copy) {
+    SequenceSet lacking =
+        files
+            .getManifest()
+            .findMissingSequences()
+            .union(files.getGaps())
+            .intersect(copy.manifest().findStoredSequences());
+    if (!lacking.isEmpty()) {
+      Futures.awaitResult(
+          context
+              .log()
+              .copyBatchIds(
+                  partition, copy.nodeName(), lacking.ranges().getFirst().firstSequence()));
+    }
   }
 
   /**

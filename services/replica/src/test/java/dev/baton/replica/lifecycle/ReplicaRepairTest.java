@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,22 @@ class ReplicaRepairTest extends ReplicaScenario {
     assertThat(node.listConditions()).isEmpty();
     assertThat(node.disk.listFiles(0)).hasSize(4).contains("1.data", "3.data");
     assertThat(StoredFormat.readVersion(node.disk.readFile(0, "manifest"))).isEqualTo(level);
+  }
+
+  @Test
+  void copiesTheBatchIdsOfTheEventsThatItCopies() {
+    SimulatedQueryNode node = startPlacedPair(UNLIMITED).getFirst();
+    appendThreeFiles();
+    restartNode(node, () -> {});
+    assertThat(node.batchIdCopies).isEmpty();
+
+    restartNode(node, () -> node.disk.eraseFile(0, "2.data"));
+    placeReplicas("a", "c");
+    SimulatedQueryNode added = startNode("c", UNLIMITED);
+    simulation.advanceTime(20_000);
+
+    assertThat(node.batchIdCopies).containsExactly(Map.entry("b", 5L));
+    assertThat(added.batchIdCopies).extracting(Map.Entry::getValue).containsExactly(0L);
   }
 
   @ParameterizedTest

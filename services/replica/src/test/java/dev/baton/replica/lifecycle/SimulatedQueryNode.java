@@ -2,7 +2,11 @@ package dev.baton.replica.lifecycle;
 
 import dev.baton.common.FeatureGate;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.Batch;
+import dev.baton.log.Checkpoint;
+import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
+import dev.baton.log.Position;
 import dev.baton.log.simulation.SimulatedProcess;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.registry.Deletion;
@@ -25,9 +29,11 @@ import dev.baton.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
@@ -57,6 +63,9 @@ final class SimulatedQueryNode {
   /** While set, merges, erasures and verifications wait for the CPU. */
   boolean areMergesBlocked;
 
+  /** The source node and the first sequence of each copy of batch IDs. */
+  final List<Map.Entry<String, Long>> batchIdCopies = new ArrayList<>();
+
   private final Simulation simulation;
   private final TestCluster cluster;
   private final PartitionedLog log;
@@ -74,7 +83,7 @@ final class SimulatedQueryNode {
     this.settings = settings;
     this.simulation = simulation;
     this.cluster = cluster;
-    this.log = cluster.restrictToRetained(log);
+    this.log = recordBatchIdCopies(cluster.restrictToRetained(log));
     this.name = name;
     this.disk = new SimulatedDisk(simulation.random());
     startProcess();
@@ -201,6 +210,27 @@ final class SimulatedQueryNode {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private PartitionedLog recordBatchIdCopies(PartitionedLog target) {
+    return new PartitionedLog() {
+      @Override
+      public CompletableFuture<Position> appendBatch(int partition, Batch batch, long timeoutMs) {
+        return target.appendBatch(partition, batch, timeoutMs);
+      }
+
+      @Override
+      public PartitionCursor openCursor(int partition, Checkpoint from) {
+        return target.openCursor(partition, from);
+      }
+
+      @Override
+      public CompletableFuture<Void> copyBatchIds(
+          int partition, String nodeName, long fromSequence) {
+        batchIdCopies.add(Map.entry(nodeName, fromSequence));
+        return CompletableFuture.allOf();
+      }
+    };
   }
 
   private void injectDiskFault() throws IOException {

@@ -399,6 +399,51 @@ class AbandonmentTest {
     assertFlushedBatchIsRecognized(List.of());
   }
 
+  /** The replica reads batches 1 and 3, and copies batch 2 from a peer whose disk is then lost. */
+  @Test
+  void resendOfABatchThatAReplicaHasCopiedIsRecognized() {
+    Simulation.runSeeds(
+        20,
+        simulation -> {
+          SimulatedCluster cluster =
+              new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+          PartitionedLog log = cluster.startNode("client").log();
+          PartitionedLog peer = cluster.startReplicaNode("query-0").log().createReplicaView();
+          PartitionedLog replica = cluster.startReplicaNode("query-1").log().createReplicaView();
+          appendBatch(simulation, log, 1);
+          readUntil(simulation, replica, Checkpoint.START, 1);
+          appendBatch(simulation, log, 2);
+          Checkpoint copied =
+              readUntil(simulation, peer, Checkpoint.START, 2).getLast().checkpoint();
+          assertThat(simulation.advanceUntil(5_000, replica.copyBatchIds(0, "query-0", 1)::isDone))
+              .isTrue();
+          cluster.getNode("query-0").process().crash();
+          appendBatch(simulation, log, 3);
+          Checkpoint read = readUntil(simulation, replica, copied, 3).getLast().checkpoint();
+          cluster.getLogCluster("blue").setFault(Fault.DEAD);
+          cluster.ingestNames().forEach(cluster::startNode);
+          simulation.advanceTime(10_000);
+
+          sendAbandonment(
+              cluster,
+              new Abandonment(
+                  cluster.getCurrentSegment(0).id(),
+                  3,
+                  RESUME_SEQUENCE,
+                  "green",
+                  2,
+                  null,
+                  List.of("query-1")));
+          List.of(1, 2, 3, 4).forEach(number -> appendBatch(simulation, log, number));
+
+          assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
+              .flatMap(ReadResult::batches)
+              .map(logged -> logged.batch().id().low())
+              .as("batches after the gap")
+              .containsExactly(4L);
+        });
+  }
+
   private static void assertFlushedBatchIsRecognized(List<String> readers) {
     Simulation simulation = new Simulation(1);
     SimulatedCluster cluster =
