@@ -9,8 +9,14 @@ The cursor cannot simply omit such a batch: a job that stops within a read compu
 
 **Cost.** 0.25% of the heap of job nodes and consumers.
 
+**ledger-1.** A model checking its record of requests widened the environment after `abandon`, and running readers processed 38 events for 30. The resend went to another partition, and the IDs were kept by partition.
+They are now looked up across the partitions that the process reads. One copy of each batch counts as the original, because two copies that marked each other would both be skipped.
+For the same reason, a skipped resend is not recorded; it used to replace the original, so a reader that got the gap again processed it.
+
+Storing the resend in its former partition would also help another job node. But a writer does not know the IDs that only its lost predecessor had, so it would have to keep all new batches there for 16 minutes, and senders would disagree about the end of that time.
+
 **What remains.** A restarted consumer, or another job node, lacks the IDs. Each commit would have to store all IDs that no replica has flushed, about 20 MB five times a second at the fleet's rate.
 Or readers would wait for the replicas' flushes, which delays every alert by up to a minute and stops it with the replicas. We built neither.
 There is no third way: after a crash of all, the consumer's own storage is the only record that it processed the batch. So either that storage names the batch, or the consumer must not have got it before a replica stored it.
 
-**Tests.** `AbandonmentTest.consumerDoesNotGetTheResendOfALostBatchThatItHasRead` and `consumerThatRewindsBeforeALostBatchGetsItsResend`. The case with a restart is expected to fail.
+**Tests.** `AbandonmentTest.consumerDoesNotGetTheResendOfALostBatchThatItHasRead`, `consumerThatRewindsBeforeALostBatchGetsItsResend`, `consumerGetsALostBatchOnceIfAnotherPartitionStoresItsResend` and `consumerThatReadsTheGapAndTheResendAgainStillSkipsIt`. The case with a restart is expected to fail.

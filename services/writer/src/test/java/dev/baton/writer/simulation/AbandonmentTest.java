@@ -6,6 +6,7 @@ import dev.baton.common.ExpectedFailure;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
+import dev.baton.log.LoggedBatch;
 import dev.baton.log.LostRecordsException;
 import dev.baton.log.PartitionCursor;
 import dev.baton.log.PartitionedLog;
@@ -39,6 +40,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Continuing a partition whose writer was lost with its log cluster. */
 class AbandonmentTest {
@@ -482,6 +485,55 @@ class AbandonmentTest {
   @Test
   void consumerThatRewindsBeforeALostBatchGetsItsResend() {
     assertThat(readAfterResend(false, true)).containsExactly(1L, 2L);
+  }
+
+  /** The environment was widened or moved after the loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerGetsALostBatchOnceIfAnotherPartitionStoresItsResend(boolean rewindsReader) {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 2, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog log = cluster.startNode("client").log();
+    simulation.advanceTime(5_000);
+    cluster.sendHandoff(1, "green", List.of());
+    simulation.advanceTime(2_000);
+    appendBatch(simulation, log, 1);
+    Checkpoint read = readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+    cluster.getLogCluster("blue").setFault(Fault.DEAD);
+    cluster.startNode("ingest-0");
+    simulation.advanceTime(10_000);
+    abandonAbove(cluster, 0);
+    readUntil(simulation, log, rewindsReader ? Checkpoint.START : read, RESUME_SEQUENCE);
+
+    log.appendBatch(1, new Batch(new BatchId(7, 1), 1, 1, new byte[10]), 10_000);
+    simulation.advanceTime(5_000);
+
+    assertThat(readUntil(simulation, log, 1, Checkpoint.START, 1))
+        .flatMap(ReadResult::batches)
+        .map(LoggedBatch::isDuplicate)
+        .containsExactly(!rewindsReader);
+  }
+
+  @Test
+  void consumerThatReadsTheGapAndTheResendAgainStillSkipsIt() {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, 3, 1, SimulatedCluster.SMALL_LIMITS);
+    PartitionedLog log = cluster.startNode("client").log();
+    appendBatch(simulation, log, 1);
+    Checkpoint read = readUntil(simulation, log, Checkpoint.START, 1).getLast().checkpoint();
+    cluster.getLogCluster("blue").setFault(Fault.DEAD);
+    cluster.startNode("ingest-0");
+    simulation.advanceTime(10_000);
+    abandonAbove(cluster, 0);
+    appendBatch(simulation, log, 1);
+    readUntil(simulation, log, read, RESUME_SEQUENCE + 1);
+
+    assertThat(readUntil(simulation, log, read, RESUME_SEQUENCE + 1))
+        .flatMap(ReadResult::batches)
+        .map(LoggedBatch::isDuplicate)
+        .containsExactly(true);
   }
 
   @Test
