@@ -7,6 +7,7 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The ingest and query nodes that may be running behind a network cut. A refused connection proves
@@ -14,7 +15,10 @@ import java.util.List;
  * batches whose resends would be stored again.
  */
 final class UnreachableNodes {
-  /** The nodes that do not answer, except those that the operator has named. */
+  /**
+   * The nodes that do not answer, except those that the operator has named. They include removed
+   * writers, because a node that is cut off can be removed while it runs.
+   */
   private final List<String> silentNames;
 
   /** The nodes that are not running, except those that the operator has named. */
@@ -22,7 +26,7 @@ final class UnreachableNodes {
 
   UnreachableNodes(ClusterSnapshot snapshot, List<String> stoppedNames) {
     for (String name : stoppedNames) {
-      if (name == null || !snapshot.nodes().containsKey(name)) {
+      if (name == null || !(snapshot.nodes().containsKey(name) || isWriter(name, snapshot))) {
         throw new InvalidInputException(
             "assume_stopped names \"" + name + "\", which is not a registered node");
       }
@@ -32,11 +36,24 @@ final class UnreachableNodes {
             .filter(node -> !node.isRunning() && !stoppedNames.contains(node.name()))
             .map(NodeObservation::name)
             .toList();
+    Stream<String> removedWriters =
+        snapshot.routes().values().stream()
+            .flatMap(route -> route.listWritersFrom(route.currentSegment()).stream())
+            .distinct()
+            .filter(name -> !snapshot.nodes().containsKey(name) && !stoppedNames.contains(name));
     silentNames =
-        absentNames.stream()
-            .filter(name -> requireNonNull(snapshot.nodes().get(name)).isDown())
+        Stream.concat(
+                absentNames.stream()
+                    .filter(name -> requireNonNull(snapshot.nodes().get(name)).isDown()),
+                removedWriters)
             .sorted()
             .toList();
+  }
+
+  private static boolean isWriter(String nodeName, ClusterSnapshot snapshot) {
+    return snapshot.routes().values().stream()
+        .flatMap(route -> route.segments().stream())
+        .anyMatch(segment -> segment.writer().equals(nodeName));
   }
 
   /** Throws if one of them is a lost writer, or a replica that may have lost events. */

@@ -210,6 +210,25 @@ class AvoidableLossTest {
     assertThat(commands).hasSize(1);
   }
 
+  /** A node that is cut off can be removed while it runs. */
+  @Test
+  void refusesWhileARemovedWriterMayRunBehindACut() {
+    Route route = cluster.getEntry(Tables.ROUTES, 0);
+    cluster.putEntry(
+        Tables.ROUTES, 0, route.withSegment(Segment.ofOpen(FIRST_ID, "blue", "removed-writer")));
+    isWriterLost = true;
+    cluster.failLogCluster("blue");
+
+    assertThatThrownBy(() -> abandonBlue(true))
+        .hasMessageEndingWith("--assume-stopped removed-writer");
+    assertThatThrownBy(() -> abandonBlue(true, "unknown-node"))
+        .hasMessageContaining("not a registered node");
+    assertThat(commands).isEmpty();
+
+    abandonBlue(true, "removed-writer");
+    assertThat(commands).hasSize(1);
+  }
+
   @Test
   void commitOfAReplicaThatIsGivenUpKeepsNoBatchId() {
     ConsumerProgress progress =
