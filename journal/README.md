@@ -262,5 +262,6 @@ code of its time, so some names in it no longer exist.
 - [A restore soon after `abandon` started the log below the replicas' sequences](bug-restore-starts-below-abandonment.md)
 - [`ControllerDamageTest` failed in about one run of ten](bug-unpadded-controller-log-in-test.md)
 - [flakes-1: A controller that lost its quorum could skip a transaction in its cache of proposals](bug-proposal-cache-gap.md)
+- [apps-3: MessagePack stored infinities as strings, and refused a batch for one timestamp](bug-message-pack-special-values.md)
 - [flakes-2: The saturation simulation measured its neighbors' bursts](bug-goodput-test-noise.md)
 - [flakes-3: A test of crash detection timed batches from long before the crash](bug-slow-writer-test-interval.md)

@@ -198,6 +198,18 @@ class RejectedEventsTest {
         .hasMessageContaining(cause);
   }
 
+  /** The seconds exceed the range of an instant, or the extension has a wrong length. */
+  @ParameterizedTest
+  @CsvSource({"c70cff0000000018fae27693b40000", "c70cff7fffffff7fffffffffffffff", "d5ff0001"})
+  void unreadableMessagePackTimestampRejectsOnlyItsEvent(String timestamp) {
+    String data = "a46461746181a17601";
+    assertRejected(
+        new MessagePackDecoder(BATCH),
+        HexFormat.of().parseHex("9282a474696d65" + timestamp + data + "81" + data),
+        HexFormat.of().parseHex("9181" + data),
+        1);
+  }
+
   private static EncodedRequest assertRejected(
       BodyDecoder decoder, byte[] body, byte[] validBody, int rejectedCount) {
     EncodedRequest encoded = encodeRequest(decoder, Compression.NONE, body);

@@ -3,6 +3,7 @@ package dev.baton.ingest;
 import static dev.baton.ingest.OtlpRequests.formatAttribute;
 import static dev.baton.ingest.OtlpRequests.wrapRecords;
 import static dev.baton.ingest.TestBatches.decodeEvents;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -234,6 +235,20 @@ class UnusualValuesTest {
         .getFirst()
         .readDictionary()
         .getString(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7ff0, Infinity", "fff0, -Infinity", "7ff8, NaN"})
+  void nonFiniteDoubleOfMessagePackIsStoredLikeThatOfJson(String highBits, String literal) {
+    byte[] packed = HexFormat.of().parseHex("9181a46461746181a176cb" + highBits + "00".repeat(6));
+    byte[] json = ("[{\"data\":{\"v\":" + literal + "}}]").getBytes(UTF_8);
+
+    assertThat(encodePayload(new MessagePackDecoder(BATCH), packed))
+        .isEqualTo(encodePayload(BATCH, json));
+  }
+
+  private static byte[] encodePayload(BodyDecoder decoder, byte[] body) {
+    return TestBatches.encodeRequest(decoder, Compression.NONE, body).batch().payload();
   }
 
   private static JsonNode decodeRecord(Signal signal, String members) {

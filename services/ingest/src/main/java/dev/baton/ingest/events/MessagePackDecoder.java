@@ -46,7 +46,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
       }
     } catch (MessageInsufficientBufferException e) {
       throw new InvalidInputException("the MessagePack body is truncated", e);
-    } catch (IOException | MessagePackException | DateTimeException | ArithmeticException e) {
+    } catch (IOException | MessagePackException e) {
       throw new InvalidInputException("the body is not valid MessagePack: " + e.getMessage(), e);
     }
     jsonDecoder.decodeBody(sink.transcodedBody().toSlice(), sink);
@@ -94,7 +94,7 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
             output.writeNumber(input.unpackLong());
           }
         }
-        case FLOAT -> JsonDoubles.writeDouble(output, input.unpackDouble());
+        case FLOAT -> copyDouble();
         case STRING -> copyString();
         case BINARY -> {
           int length = input.unpackBinaryHeader();
@@ -105,11 +105,35 @@ public record MessagePackDecoder(EventsDecoder jsonDecoder) implements BodyDecod
         case EXTENSION -> {
           ExtensionTypeHeader header = input.unpackExtensionTypeHeader();
           if (header.isTimestampType()) {
-            output.writeString(input.unpackTimestamp(header).toString());
+            copyTimestamp(header);
           } else {
             output.writeBinary(body.array(), skipPayload(header.getLength()), header.getLength());
           }
         }
+      }
+    }
+
+    private void copyDouble() throws IOException {
+      double value = input.unpackDouble();
+      if (Double.isFinite(value)) {
+        JsonDoubles.writeDouble(output, value);
+      } else {
+        // The generator would quote it, but the parser takes these literals as doubles.
+        output.writeNumber(Double.toString(value));
+      }
+    }
+
+    private void copyTimestamp(ExtensionTypeHeader header) throws IOException {
+      int length = header.getLength();
+      if (length != 4 && length != 8 && length != 12) {
+        skipPayload(length);
+        throw new InvalidEventException(
+            "a MessagePack timestamp has " + length + " bytes instead of 4, 8 or 12");
+      }
+      try {
+        output.writeString(input.unpackTimestamp(header).toString());
+      } catch (DateTimeException | ArithmeticException _) {
+        throw new InvalidEventException("the seconds of a MessagePack timestamp are out of range");
       }
     }
 
