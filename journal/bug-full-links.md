@@ -101,4 +101,7 @@ A link that carries over three quarters of the other zones' rate still counts as
   BookKeeper were run.
 - netcheck-1, found by a model testing network fixes: a surge on links with a queue of 5 ms caused
   evacuations, takeovers or demotions in three of three runs. Only ingest nodes report a full link, so
-  a query node is demoted even while they do. `DemotionManagerTest` shows that part as an expected failure.
+  a query node was demoted even while they did. Their report now raises the threshold of query and job
+  nodes to 3 s too (`DemotionManagerTest`), so a slow one stays longer during a surge. The rest is open:
+  `FullLinkTest.surgeOnLinksThatDelayNoPingCausesNoRemedy` is expected to fail. Counting retransmissions
+  as a full link was not tried, because they are also the evidence of a lossy zone, which must be left.

@@ -77,3 +77,9 @@ A model that read the earlier fixes left five leads.
 | The bookie reset counts the retransmissions of a connection's whole life | True. `LossyChannelReset` counts those of the last 15 to 30 s. |
 | `LeaderMover` does not retry a failed election when it restores the order | Kafka's controller elects the preferred leaders every 30 s (`BrokerSettings`). From the code only. |
 | A reader that starts during a cut of its link to the log never hedges | Its read fails after 5 s, and it then reads from the writer (`PartialFailureTest.readerThatStartsWhileCutOff...`, which passed unchanged). |
+
+## Open: loss on two zones in turn
+
+One real run held partitions for 7.4 s, with 34% of the CPU stolen. The simulation shows a stall of over 5 s only if the second loss begins as the first ends: in 6 of 750 seeds, and in none of 900 with a pause of 1 to 13 s.
+A likely cause, not confirmed, is that the third zone still blames the first, so it takes itself for the lossy node and defers its takeover. Nine scripted patterns of regular stalls kept the bound. No fix was tried.
+`PacketLossTest.busyZoneKeepsTheBoundsWhileTheOthersLosePacketsInTurn` is expected to fail.

@@ -32,6 +32,10 @@ final class DemotionManager {
   /** Commits the changes, and returns the demotions by node name. */
   Map<String, Demotion> updateDemotions(ClusterSnapshot snapshot, long nowMs) {
     Map<String, Demotion> chosen = new TreeMap<>();
+    // Only ingest nodes measure their links, which the other roles share.
+    boolean isAnyLinkFull =
+        snapshot.listNodes(Role.INGEST).stream()
+            .anyMatch(node -> node.isRunning() && OutlierDetector.isLinkFull(node));
     detectors.forEach((role, detector) ->
         detector
             .chooseDemotions(
@@ -40,6 +44,7 @@ final class DemotionManager {
                     .toList(),
                 snapshot.writers(),
                 snapshot.demotions().keySet(),
+                role != Role.INGEST && isAnyLinkFull,
                 nowMs)
             .forEach(demotion -> chosen.put(demotion.node(), demotion)));
     List<Change> changes = new ArrayList<>();

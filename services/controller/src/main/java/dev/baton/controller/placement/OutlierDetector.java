@@ -73,11 +73,14 @@ final class OutlierDetector {
   /**
    * Returns the demotions that should exist, given those of {@code demotedNames}. Together with the
    * nodes that are not running, they never exceed a third of {@code nodes}, rounded up.
+   *
+   * @param isNetworkFull whether load explains a latency of all {@code nodes}, as a full link does
    */
   List<Demotion> chooseDemotions(
       List<NodeObservation> nodes,
       Map<Integer, PartitionStatus.Writing> writers,
       Set<String> demotedNames,
+      boolean isNetworkFull,
       long nowMs) {
     records.keySet().retainAll(Set.copyOf(nodes.stream().map(NodeObservation::name).toList()));
     List<NodeObservation> serving =
@@ -92,7 +95,7 @@ final class OutlierDetector {
     overloadStepCount = isRoleOverloaded ? overloadStepCount + 1 : 0;
     for (NodeObservation node : nodes) {
       updateTerm(getRecord(node), demotedNames.contains(node.name()), nowMs);
-      updateScore(node, serving, nowMs);
+      updateScore(node, serving, isNetworkFull, nowMs);
     }
     long absentCount =
         nodes.stream().filter(node -> !node.isRunning() && !getRecord(node).isDemoted).count();
@@ -150,7 +153,8 @@ final class OutlierDetector {
         && (record.score > 0 || (nowMs < record.termEndMs && overloadStepCount < DEMOTION_SCORE));
   }
 
-  private void updateScore(NodeObservation node, List<NodeObservation> serving, long nowMs) {
+  private void updateScore(
+      NodeObservation node, List<NodeObservation> serving, boolean isNetworkFull, long nowMs) {
     NodeRecord record = getRecord(node);
     if (node.hasPhase(NodeStatus.Phase.STARTING)) {
       record.warmUpEndMs = nowMs + WARM_UP_MS;
@@ -160,7 +164,7 @@ final class OutlierDetector {
       record.reportCount = node.reportCount();
       record.headroom.recordSample(node.getHeadroom(), nowMs);
       long minLatencyMs =
-          record.headroom.isSaturated(nowMs) || isLinkFull(node)
+          record.headroom.isSaturated(nowMs) || isLinkFull(node) || isNetworkFull
               ? MIN_SATURATED_LATENCY_MS
               : MIN_LATENCY_MS;
       boolean isSlow =

@@ -2,7 +2,6 @@ package dev.baton.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.common.ExpectedFailure;
 import dev.baton.controller.FakeCluster;
 import dev.baton.controller.cluster.NodeObservation;
 import dev.baton.metadata.registry.Role;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 
 class DemotionManagerTest {
   @Test
-  @ExpectedFailure(bug = "netcheck-1", message = "the demotions while links are full.*query-0")
   void fullLinksOfIngestNodesExplainTheLatencyOfAQueryNode() {
     assertThat(collectDemotedNames(false))
         .as("the demotions without a full link")

@@ -147,7 +147,7 @@ class OutlierDetectorTest {
               .mapToObj(index -> observeNode(index, latenciesMs[index]))
               .toList();
       demotedNames =
-          detector.chooseDemotions(nodes, writers, demotedNames, nowMs).stream()
+          detector.chooseDemotions(nodes, writers, demotedNames, false, nowMs).stream()
               .map(Demotion::node)
               .collect(Collectors.toSet());
     }

@@ -2,6 +2,7 @@ package dev.baton.controller.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.log.simulation.SimulatedLogCluster;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.metadata.SimulatedMetadata;
@@ -31,6 +32,15 @@ class PacketLossTest {
   @Test
   void busyZonesKeepTheBoundsWhileTheThirdLosesPackets() {
     LongStream.range(0, 100).mapToObj(Simulation::new).forEach(PacketLossTest::runLossyZone);
+  }
+
+  /** About 1 seed in 120 fails, and any change redraws them, so it runs until the first. */
+  @Test
+  @ExpectedFailure(bug = "history-1", message = "AckWithinFiveSeconds is violated")
+  void busyZoneKeepsTheBoundsWhileTheOthersLosePacketsInTurn() {
+    for (int seed = 0; seed < 3_000; seed++) {
+      runSuccessiveLossyZones(new Simulation(seed));
+    }
   }
 
   @Test
@@ -101,18 +111,39 @@ class PacketLossTest {
     Workload workload = startWorkload(cluster);
     TimeBoundChecker bounds =
         new TimeBoundChecker(cluster, workload, name -> !isLossy(name), () -> "packet loss");
+    losePacketsOfZone(cluster, "a", FAULT_MS);
+    bounds.finishProbes();
+    workload.finishAndCheck();
+  }
+
+  private static void runSuccessiveLossyZones(Simulation simulation) {
+    SimulatedCluster cluster = createCluster(simulation);
+    SaturationSimulationTest.reportSaturation(cluster);
+    Workload workload = startWorkload(cluster);
+    losePacketsOfZone(cluster, "b", 6_000);
+    TimeBoundChecker bounds =
+        new TimeBoundChecker(
+            cluster,
+            workload,
+            name -> ConfinedFaults.getZone(name).equals("c"),
+            () -> "loss on two zones in turn");
+    losePacketsOfZone(cluster, "a", 7_000);
+    bounds.finishProbes();
+  }
+
+  /** Returns at the end of the loss. */
+  private static void losePacketsOfZone(SimulatedCluster cluster, String zone, long durationMs) {
     List<String> hosts = new ArrayList<>(cluster.listNodeNames());
     hosts.addAll(List.of("blue", "green", SimulatedMetadata.HOST, ConfinedFaults.CONTROLLER));
     for (String sender : hosts) {
       for (String receiver : hosts) {
-        if (isLossy(sender) != isLossy(receiver)) {
-          losePackets(cluster, sender, receiver, simulation.nowMs() + FAULT_MS);
+        if (ConfinedFaults.getZone(sender).equals(zone)
+            != ConfinedFaults.getZone(receiver).equals(zone)) {
+          losePackets(cluster, sender, receiver, cluster.simulation().nowMs() + durationMs);
         }
       }
     }
-    simulation.advanceTime(FAULT_MS);
-    bounds.finishProbes();
-    workload.finishAndCheck();
+    cluster.simulation().advanceTime(durationMs);
   }
 
   private static void runLossyLink(Consumer<SimulatedCluster> secondFault) {

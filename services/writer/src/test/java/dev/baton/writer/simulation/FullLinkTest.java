@@ -48,6 +48,24 @@ class FullLinkTest {
     assertThat(countRemedies()).as("remedies after the surge").isZero();
   }
 
+  /** With a short queue, appends wait in their senders' sockets, and pings stay prompt. */
+  @Test
+  @ExpectedFailure(bug = "netcheck-1", message = "remedies after the surge")
+  void surgeOnLinksThatDelayNoPingCausesNoRemedy() {
+    simulation.advanceTime(2_000);
+    for (String name : cluster.ingestNames()) {
+      limitLinks(
+          (source, target) -> source.equals(name) && SimulatedCluster.LOG_CLUSTERS.contains(target),
+          1.5 * LOG_BYTES_PER_MS / 3);
+    }
+    sendBatches(STEADY_INTERVAL_MS, 10_000);
+    assertThat(countRemedies()).as("remedies at the steady load").isZero();
+
+    sendBatches(STEADY_INTERVAL_MS / 2, 20_000);
+
+    assertThat(countRemedies()).as("remedies after the surge").isZero();
+  }
+
   /** The transfers stand for a returning zone's repair, which reads from the two other zones. */
   @Test
   void catchUpOfAZoneCausesNoRemedy() {
