@@ -22,3 +22,6 @@ so `stale_series` now appears from the first missed export. `sumOfALevelOmitsASe
 **Late series (K20, open).** The omission makes `SUM` too low, with `stale_series`, if a series is only late. No fix is possible: while a Collector holds back one host's points, the stored events equal
 those of a host that was deleted, and the two right answers differ. `sumOfALevelKeepsASeriesWhosePointsAreDelayed`, an expected failure, and `sumOfALevelOmitsASeriesThatHasEnded` have such histories.
 A longer timeout only moves the error to every replaced pod, which is the more frequent case. The answer is right again once the points arrive. A slow clock could be told apart by arrival times, which events do not store.
+
+**One point in the cell.** A model testing fixes of rules saw 105 instead of 5: an ended series with only its last point in the range or bucket had no interval, and so counted. The interval now also comes from the previous bucket, or from
+the 10 minutes before the range, which shards send as excluded points. That costs 320 bytes for each series. `endedSeriesWithOnePointInACellHasTheIntervalOfItsEarlierPoints` failed before.

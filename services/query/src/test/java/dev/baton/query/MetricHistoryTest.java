@@ -239,6 +239,21 @@ final class MetricHistoryTest {
     assertThat(calculate("SUM", HOUR).value()).isEqualTo("100");
   }
 
+  /** The last point of the old pod is the first of the range, and of the second time bucket. */
+  @Test
+  void endedSeriesWithOnePointInACellHasTheIntervalOfItsEarlierPoints() {
+    TestMetric gauge = TestMetric.createOld("m", "gauge");
+    sendRisingPoints(gauge.withField("pod", "old"), 1_000, 15, 10);
+    sendRisingPoints(gauge.withField("pod", "new"), 10, 10, 1);
+
+    assertAnswer(calculate("SUM", 600), "100", "stale_series");
+    assertThat(runQuery("SUM", 600, "'granularity': 600,").findValuesAsText("SUM(m)"))
+        .containsExactly("100", "100");
+    assertThat(
+            runQuery("SUM", 1200, "'granularity': 600,").get("series").findValuesAsText("SUM(m)"))
+        .containsExactly("1040", "100");
+  }
+
   @Test
   void sumOfALevelKeepsSlowerAndLateSeries() {
     TestMetric gauge = TestMetric.createOld("m", "gauge");

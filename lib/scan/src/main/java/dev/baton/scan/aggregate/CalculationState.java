@@ -25,6 +25,7 @@ import dev.baton.scan.metric.MetricMode;
 import dev.baton.scan.metric.MetricWarnings;
 import dev.baton.scan.metric.SeriesStarts;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -148,17 +149,29 @@ public final class CalculationState {
     }
   }
 
-  /** Takes rows from before the time range, whose cumulative points precede those within it. */
-  public void addBaselineRows(Block block, RowSelection rows, SeriesStarts starts) {
+  /**
+   * Takes rows from before the time range, whose points precede those within it.
+   *
+   * @param firstBucket the number of the range's first time bucket
+   */
+  public void addBaselineRows(
+      Block block, RowSelection rows, int firstBucket, SeriesStarts starts) {
     if (series == null) {
       return;
     }
-    RowSelection points = rows.copySelection();
-    getSeriesFilter().retainRows(block, points);
-    MetricKind[] kinds = createField().classifyRows(block, points);
-    points.retainPositions(position -> kinds[position] == getCumulativeKind());
-    if (points.size() > 0) {
-      series.addBaselineRows(block, points, starts);
+    RowSelection candidates = rows.copySelection();
+    getSeriesFilter().retainRows(block, candidates);
+    MetricKind[] kinds = createField().classifyRows(block, candidates);
+    RowSelection totals = candidates.copySelection();
+    totals.retainPositions(position -> kinds[position] == getCumulativeKind());
+    if (totals.size() > 0) {
+      series.addBaselineRows(block, totals, starts);
+    }
+    candidates.retainPositions(position -> kinds[position] == MetricKind.LEVEL);
+    if (candidates.size() > 0 && sumsLevels()) {
+      int[] buckets = candidates.clearCells();
+      Arrays.fill(buckets, firstBucket);
+      levels.addExcludedRows(createField(), block, candidates, buckets);
     }
   }
 
@@ -194,7 +207,7 @@ public final class CalculationState {
       series.addExcludedRows(block, totals.rows());
     }
     WeightedRows values = excluded.selectPositions(position -> kinds[position] == MetricKind.LEVEL);
-    if (values.rows().size() > 0 && accumulator instanceof SumAccumulator) {
+    if (values.rows().size() > 0 && sumsLevels()) {
       levels.addExcludedRows(field, block, values.rows(), values.cells());
     }
   }
@@ -335,6 +348,10 @@ public final class CalculationState {
 
   private MetricField createField() {
     return new MetricField(requireNonNull(calculations.getFirst().column()));
+  }
+
+  private boolean sumsLevels() {
+    return mode == MetricMode.SERIES && accumulator instanceof SumAccumulator;
   }
 
   private MetricKind getCumulativeKind() {

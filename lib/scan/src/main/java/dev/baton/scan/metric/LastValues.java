@@ -115,7 +115,8 @@ public final class LastValues {
   }
 
   /**
-   * Takes points that filters exclude, which still supersede the earlier points of their series.
+   * Takes points that filters or the time range exclude. They still show the interval of their
+   * series, and supersede its earlier points.
    *
    * @param buckets the number of each point's time bucket
    */
@@ -257,6 +258,10 @@ public final class LastValues {
       }
       long ageNs = lastTimesNs.getOrDefault(key.cell(), 0L) - sample.timeNs();
       long intervalNs = history.getIntervalNs();
+      Sample earlier = histories.get(bucketKey.withCell(bucketKey.cell() - 1));
+      if (intervalNs == 0 && earlier != null) {
+        intervalNs = history.merge(earlier).getIntervalNs();
+      }
       if (intervalNs == 0 || ageNs <= MIN_ENDED_AGE_NS || ageNs / 3 <= intervalNs) {
         onValue.accept(sample.value(), key.cell());
       }

@@ -84,9 +84,11 @@ public final class GroupTable {
     cells.states().forEach(state -> state.addRows(block, rows, ids, weights));
   }
 
-  /** Takes rows from before the time range, whose cumulative points precede those within it. */
+  /** Takes rows from before the time range, whose points precede those within it. */
   public void addBaselineRows(Block block, RowSelection rows, SeriesStarts starts) {
-    cells.states().forEach(state -> state.addBaselineRows(block, rows, starts));
+    int firstBucket =
+        hasSeries() ? (int) Math.floorDiv(range.startSeconds(), grouping.granularitySeconds()) : 0;
+    cells.states().forEach(state -> state.addBaselineRows(block, rows, firstBucket, starts));
   }
 
   /** See {@link CalculationState#addExcludedRows}. */
