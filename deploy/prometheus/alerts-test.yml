@@ -60,3 +60,28 @@ tests:
       - expr: max_over_time(ALERTS{alertstate="firing"}[15m])
         eval_time: 14m
         exp_samples: []
+
+  - name: an isolated controller that reports zeros silences nothing
+    interval: 15s
+    input_series:
+      - { series: 'baton_control_leader{instance="a"}', values: 1x60 }
+      - { series: 'baton_control_leader{instance="b"}', values: 0x60 }
+      - { series: 'baton_control_ack_latency_seconds{instance="a"}', values: 9x60 }
+      - { series: 'baton_control_ack_latency_seconds{instance="b"}', values: 0x60 }
+      - { series: 'baton_control_consumer_lag_events{instance="a"}', values: 5+100x60 }
+      - { series: 'baton_control_consumer_lag_events{instance="b"}', values: 0x60 }
+      - { series: 'baton_control_nodes_demoted{instance="a"}', values: 1x60 }
+      - { series: 'baton_control_nodes_demoted{instance="b"}', values: 0x60 }
+      - { series: 'baton_control_log_cluster_warnings{instance="a"}', values: 1x60 }
+      - { series: 'baton_control_log_cluster_warnings{instance="b"}', values: 0x60 }
+      - { series: 'baton_control_consumer_blocked_partitions{instance="a"}', values: 4x60 }
+      - { series: 'baton_control_consumer_blocked_partitions{instance="b"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="BatonAcksStalled"}', value: 1 }
+          - { labels: '{alertname="BatonConsumerStalled"}', value: 1 }
+          - { labels: '{alertname="BatonNodesDemoted"}', value: 1 }
+          - { labels: '{alertname="BatonLogClusterDegraded"}', value: 1 }
+          - { labels: '{alertname="BatonConsumerBlocked"}', value: 1 }

@@ -1,8 +1,13 @@
 # Alerts for Baton's promises; docs/monitoring.md explains them. They assume one Prometheus job per
 # cluster. Every controller reports the whole cluster, so "min by (job)" ignores one that is cut off.
+# Such a controller reports 0 for what it cannot see, so those alerts omit "baton:follower".
 groups:
   - name: baton-promises
     rules:
+      # The controllers that do not lead, while another does.
+      - record: baton:follower
+        expr: baton_control_leader == 0 and on (job) baton_control_leader == 1
+
       - alert: BatonLogClusterFailing
         expr: >-
           min by (job, log_cluster) (baton_control_log_cluster_failed_checks) > 0
@@ -30,7 +35,7 @@ groups:
 
       - alert: BatonAcksStalled
         expr: >-
-          min by (job) (baton_control_ack_latency_seconds) > 5
+          min by (job) (baton_control_ack_latency_seconds unless on (job, instance) baton:follower) > 5
           or min by (job) (min_over_time(baton_control_partitions_without_writer[30s])) > 0
         labels: { severity: critical, promise: availability }
         annotations:
@@ -40,8 +45,10 @@ groups:
       - alert: BatonConsumerStalled
         # A healthy consumer's lag falls each time it commits.
         expr: >-
-          min by (job, consumer) (min_over_time(baton_control_consumer_lag_events[5m])) > 0
-          and min by (job, consumer) (resets(baton_control_consumer_lag_events[5m])) == 0
+          min by (job, consumer) (min_over_time(baton_control_consumer_lag_events[5m])
+          unless on (job, instance) baton:follower) > 0
+          and min by (job, consumer) (resets(baton_control_consumer_lag_events[5m])
+          unless on (job, instance) baton:follower) == 0
         for: 1m
         labels: { severity: warning, promise: exactly-once }
         annotations:
@@ -67,7 +74,7 @@ groups:
           remedy: Run "baton node list", and restart or remove them.
 
       - alert: BatonNodesDemoted
-        expr: min by (job) (baton_control_nodes_demoted) > 0
+        expr: min by (job) (baton_control_nodes_demoted unless on (job, instance) baton:follower) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -83,7 +90,7 @@ groups:
           remedy: Run query nodes with free disk space in at least two zones.
 
       - alert: BatonLogClusterDegraded
-        expr: min by (job, log_cluster) (baton_control_log_cluster_warnings) > 0
+        expr: min by (job, log_cluster) (baton_control_log_cluster_warnings unless on (job, instance) baton:follower) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -98,7 +105,7 @@ groups:
           remedy: They may have no other fallback. Repair it and switch back, or retire it and register another.
 
       - alert: BatonConsumerBlocked
-        expr: min by (job, consumer) (baton_control_consumer_blocked_partitions) > 0
+        expr: min by (job, consumer) (baton_control_consumer_blocked_partitions unless on (job, instance) baton:follower) > 0
         for: 2m
         labels: { severity: warning }
         annotations:

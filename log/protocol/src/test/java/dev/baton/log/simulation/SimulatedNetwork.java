@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Long> stallEndsMs = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final List<Impairment> impairments = new ArrayList<>();
+  private final Map<String, Integer> maxPayloadBytesByTarget = new HashMap<>();
   private double faultRate;
   private TrafficListener trafficListener = (_, _, _) -> {};
   private Consumer<String> sendListener = _ -> {};
@@ -96,6 +97,11 @@ public final class SimulatedNetwork {
     impairments.add(impairment);
   }
 
+  /** Loses the larger messages from other hosts to {@code target}, as a wrong MTU does. */
+  public void dropLargeMessages(String target, int maxPayloadBytes) {
+    maxPayloadBytesByTarget.put(target, maxPayloadBytes);
+  }
+
   public void healLinks() {
     cutLinks.clear();
   }
@@ -107,7 +113,11 @@ public final class SimulatedNetwork {
 
   private boolean sendMessage(String source, String target, int payloadBytes, Runnable delivery) {
     Link link = new Link(source, target);
-    boolean isDelivered = !cutLinks.contains(link) && !simulation.drawBoolean(faultRate);
+    boolean isTooLarge =
+        !source.equals(target)
+            && payloadBytes > maxPayloadBytesByTarget.getOrDefault(target, Integer.MAX_VALUE);
+    boolean isDelivered =
+        !isTooLarge && !cutLinks.contains(link) && !simulation.drawBoolean(faultRate);
     if (isDelivered) {
       long delayMs =
           1 + simulation.random().nextLong(simulation.drawBoolean(faultRate) ? MAX_STALL_MS : 3);
