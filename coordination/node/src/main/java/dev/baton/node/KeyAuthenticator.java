@@ -40,6 +40,7 @@ public final class KeyAuthenticator {
 
   private final MetadataStore metadata;
   private final KeyLease lease;
+  private final Supplier<CompletableFuture<Void>> storeMetadata;
   private final TableCache<Environment> environments;
   private final Map<ApiKey, Environment> environmentsByKey = new ConcurrentHashMap<>();
   private final Map<String, Versioned<Environment>> indexedEntries = new ConcurrentHashMap<>();
@@ -51,6 +52,7 @@ public final class KeyAuthenticator {
 
   /** Confirms a change only after {@code storeMetadata}, so that a restore does not undo it. */
   public KeyAuthenticator(NodeContext node, Supplier<CompletableFuture<Void>> storeMetadata) {
+    this.storeMetadata = storeMetadata;
     metadata = node.cluster().metadata();
     environments = node.cluster().awaitTable(Tables.ENVIRONMENTS);
     environments.addListener(this::indexEnvironment);
@@ -60,12 +62,18 @@ public final class KeyAuthenticator {
         .addMethod(
             HAS_VERSIONS,
             request ->
-                hasVersions(request)
-                    ? storeMetadata
-                        .get()
-                        .thenApply(_ -> true)
-                        .completeOnTimeout(true, STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                    : CompletableFuture.completedFuture(false));
+                hasVersions(request) ? storeChanges() : CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Completes with true once this node's copy of the metadata has every committed change, or its
+   * disk has failed or stalled.
+   */
+  public CompletableFuture<Boolean> storeChanges() {
+    return storeMetadata
+        .get()
+        .thenApply(_ -> true)
+        .completeOnTimeout(true, STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the lease that the node must keep renewing. */

@@ -9,6 +9,7 @@ import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
 import dev.baton.common.Secrets;
 import dev.baton.common.Service;
+import dev.baton.common.Versioned;
 import dev.baton.jobs.rule.Rule;
 import dev.baton.jobs.rule.RuleGroup;
 import dev.baton.jobs.rule.SloSpec;
@@ -34,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +69,7 @@ class RuleApiTest {
   private TestNodes nodes;
   private Service jobs;
   private NodeContext jobNode;
+  private volatile Map<String, Versioned<RuleGroup>> storedRuleGroups = Map.of();
   private String url;
   private String key = "key-1";
 
@@ -95,7 +98,12 @@ class RuleApiTest {
     NodeContext queryNode = nodes.startNode("query-1", Role.QUERY, "a");
     RuleApi.start(
         queryNode,
-        new KeyAuthenticator(queryNode),
+        new KeyAuthenticator(
+            queryNode,
+            () -> {
+              storedRuleGroups = metadata.readTable(RuleGroup.TABLE).join();
+              return CompletableFuture.allOf();
+            }),
         new JobSettings(List.of()),
         (_, _, _, _, _, columns) -> checkedColumns.addAll(columns),
         (_, _, _, _, _, _) -> false,
@@ -152,6 +160,19 @@ class RuleApiTest {
         .join();
 
     assertThat(sendRequest("GET", trigger, "", 200).get("active").asBoolean()).isTrue();
+  }
+
+  @Test
+  void nodeStoresItsCopyOfTheMetadataBeforeItConfirmsAChange() {
+    String trigger = createRule("/1/triggers/api", TRIGGER);
+    assertThat(storedRuleGroups).isEqualTo(metadata.readTable(RuleGroup.TABLE).join());
+    waitForField(trigger, "active", "true");
+
+    sendRequest("PUT", trigger, TRIGGER.replace("errors", "failures"), 200);
+    assertThat(storedRuleGroups).isEqualTo(metadata.readTable(RuleGroup.TABLE).join());
+
+    sendRequest("DELETE", trigger, "", 204);
+    assertThat(storedRuleGroups).isEqualTo(metadata.readTable(RuleGroup.TABLE).join());
   }
 
   @Test

@@ -84,6 +84,7 @@ public final class RuleResource {
     Rule rule =
         store.createRule(
             environment, dataset, spec, validator.hasNegativeValues(environment, dataset, spec));
+    authenticator.storeChanges().join();
     return HttpResponse.ofJson(
         200, addWarnings(environment, rule, describeRule(RuleStatus.createPending(rule))));
   }
@@ -145,6 +146,7 @@ public final class RuleResource {
             previous,
             spec,
             validator.hasNegativeValues(environment, previous.dataset(), spec));
+    authenticator.storeChanges().join();
     return HttpResponse.ofJson(
         statusClient.awaitRevision(environment.id(), rule) ? 200 : 202,
         addWarnings(environment, rule, describeDefinition(rule)));
@@ -153,6 +155,7 @@ public final class RuleResource {
   private HttpResponse deleteRule(Environment environment, HttpRequest request) {
     Rule previous = requireRule(environment, request);
     store.deleteRule(environment, previous.id());
+    authenticator.storeChanges().join();
     return new HttpResponse(
         statusClient.awaitDeletion(environment.id(), previous) ? 204 : 202, Map.of(), new byte[0]);
   }
