@@ -41,13 +41,33 @@ So the case remains only if no query node runs, or all their disks stall or fail
 
 Tests: `MetadataIdentityTest.requestedUpdateStoresEveryEarlierChange` and `KeyLeaseTest.nodeStoresTheMetadataBeforeItConfirmsAChangeUnlessItsDiskStalls`.
 
+## K10's diverged replicas, narrowed
+
+A restore that keeps the log with `--lost` for a query node and for the log cluster that has a later segment uses that segment's epoch and sequences again. When the node returned for a later `--discard-log`,
+its replicas were kept beside their peers, with other events at the same sequences. A model found this by reading.
+
+Checksums cannot show it. A manifest has one at its end and at ended epochs, and two replicas flush at different points, so they have none in common in the epoch that matters. The metadata can:
+each ancestor of a restored image now names its log, and two images have diverged if each has changed routes of the same log without the other's changes. `--discard-log` then waits until one side's data directories are
+moved away, `restore` installs no such backup, and a query node that returns later refuses its disk. A restore that was refused changed no route, so its repetition with `--discard-log` keeps all replicas, as before.
+
+`--lost` does not end this wait: a lost node that answers would still offer its batch IDs, and resends of events that were given up would be dropped.
+The test is conservative, because a trim changes a route too. The earlier restore refused such a node already.
+
+What remains is a partition's directory that an operator copies from that node by hand, since it has no metadata. `ShardFillTest.refusesACopyWithOtherEventsInTheSameOpenEpoch` is expected to fail.
+It would need each segment's nonce in the manifest, which readers do not get.
+
+Tests: `RepeatedRestoreTest`, `BackupTest.installsNoBackupOfAnotherContinuationOfTheLog` and `MetadataIdentityTest.copyOfADivergedLogIsKeptAndRefusedAfterTheLogIsDiscarded`.
+
+## K10's undone change of a rule, narrowed
+
+A model reading the code saw that a rule's change was confirmed up to 200 ms before any copy had it. The query node now stores its copy first, as for a key, and at the same cost
+(`RuleApiTest.nodeStoresItsCopyOfTheMetadataBeforeItConfirmsAChange`). Making job nodes refuse metadata that lacks a rule's change was rejected: the only remedy is `--discard-log`, which loses that change too, and events and counts with it.
+
 ## What else was checked
 
 - **Controllers with an old `baton.yaml`.** recovery-2 is not reopened: `RouteConfirmation` takes its nodes from the restored metadata. operator-2 was, as [runbook-1](bug-stale-topology-erases-history.md).
   If only a query node that was added after the backup has a newer copy, no controller knows of it, and the restore proceeds as in K41.
 - **No feature gate on the restore's tables and calls.** `ancestry`, `route-confirmation` and `counted-nodes` are tables that earlier releases never read. `restore.read-ids` is called only after `--discard-log`,
   which finalizes the upgrade, and a failure only omits IDs. An earlier bookie answers the search as an absent ledger.
-- **`--discard-log` compares no checksums.** Open, and without an attempt. Two replicas can have different events at one sequence only if a restore kept the log with `--lost` for both a query node and
-  the log cluster that knew a later segment, and that node returns for a later `--discard-log`. A manifest has a checksum only at its end and at ended epochs, so two such replicas have none to compare.
-  A fix would have to record in each manifest which restore its events follow. `ShardFillTest.refusesACopyWithOtherEventsInTheSameOpenEpoch` is expected to fail.
+- **A backup with a damaged `metadata/image`** is not updated, by design: nothing else shows whose backup it is, or whether it has changes that the cluster lacks. The error names both remedies (`BackupTest`).
 - **K10's route.** Rebuilding routes from the log's segments is still untried. A segment names its successor only after a handoff; after a takeover or an evacuation, only the lost route has its end.

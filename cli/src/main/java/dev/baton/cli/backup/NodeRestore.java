@@ -11,6 +11,7 @@ import dev.baton.common.InvalidInputException;
 import dev.baton.controller.restore.RestoreRequest;
 import dev.baton.controller.restore.RestoreTarget;
 import dev.baton.controller.restore.RouteConfirmation;
+import dev.baton.controller.zookeeper.Ancestry;
 import dev.baton.metadata.client.MetadataCopy;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -67,6 +68,7 @@ public final class NodeRestore {
                 node.resolveDataDirectory(),
                 "stop node " + node.configuration().name() + " first: its data_dir"));
         requireMatchingPurpose(node);
+        requireUndivergedLog(node);
       }
       // A damaged replica in the backup then ends the command before any metadata is moved.
       for (NodeFiles node :
@@ -149,12 +151,25 @@ public final class NodeRestore {
     }
   }
 
+  /** The controllers would refuse only after the backup's files were added to the replicas. */
+  private void requireUndivergedLog(NodeFiles node) throws IOException {
+    if (backup != null && Ancestry.haveLogsDiverged(metadata, readStoredCopy(node))) {
+      throw new InvalidInputException(
+          "an earlier restore continued the log without its latest routes, so the backup and %s can have different events at the same sequences; omit --from, or move that directory away"
+              .formatted(node.resolveDataDirectory()));
+    }
+  }
+
   private static Optional<ClusterSettings> findStoredSettings(NodeFiles node) throws IOException {
+    return readStoredCopy(node).findSettings();
+  }
+
+  private static MetadataImage readStoredCopy(NodeFiles node) throws IOException {
     try {
-      return MetadataCopy.readStoredImage(node.resolveDataDirectory()).findSettings();
+      return MetadataCopy.readStoredImage(node.resolveDataDirectory());
     } catch (CorruptDataException _) {
       // The node reports the damage when it starts, and gives the restore no copy.
-      return Optional.empty();
+      return MetadataImage.EMPTY;
     }
   }
 

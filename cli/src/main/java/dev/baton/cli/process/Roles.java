@@ -20,6 +20,7 @@ import dev.baton.controller.ControlService;
 import dev.baton.controller.ControlSettings;
 import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.restore.RestoreTarget;
+import dev.baton.controller.zookeeper.Ancestry;
 import dev.baton.controller.zookeeper.LossyControllerDetector;
 import dev.baton.controller.zookeeper.MetadataServer;
 import dev.baton.controller.zookeeper.SlowLeaderDetector;
@@ -243,6 +244,7 @@ final class Roles {
                 connection.metadata(),
                 node.cluster().watchFeatures(),
                 image -> MetadataRestore.readPrefix(image).restoreTimeMs(),
+                Ancestry::haveLogsDiverged,
                 List.of(Tables.CONSUMERS, DiskCounter.TABLE)));
     node.rpc().addMethod(MetadataCopy.METHOD, copy::answerRequest);
     node.health()

@@ -17,6 +17,7 @@ import dev.baton.controller.restore.RestoreRequest;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataCopy;
@@ -197,6 +198,22 @@ class BackupTest {
     assertThat(dataDirectory)
         .isDirectoryRecursivelyContaining("glob:**/before-restore-*/replicas/7/events");
     assertThat(MetadataCopy.readStoredImage(dataDirectory)).isEqualTo(MetadataImage.EMPTY);
+  }
+
+  @Test
+  void installsNoBackupOfAnotherContinuationOfTheLog() throws IOException {
+    Map<String, Route> routes = Map.of("0", new Route(0, 1, List.of()));
+    BackupDirectory backup = new BackupDirectory(directory.resolve("backup"));
+    backup.storeMetadata(createImage(10).replaceTable(Tables.ROUTES, routes));
+    List<NodeFiles> nodes = createNodeFiles("query-1");
+    Path dataDirectory = nodes.getFirst().resolveDataDirectory();
+    new ImageDirectory(dataDirectory.resolve("metadata-copy"))
+        .writeImage(createRestoredImage(9).replaceTable(Tables.ROUTES, routes));
+
+    assertThatThrownBy(
+            () -> new NodeRestore(backup, DISCARDING, false).prepareNodes(nodes, _ -> {}))
+        .hasMessageContaining("same sequences");
+    assertThat(dataDirectory.resolve("replicas")).doesNotExist();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.PeriodicTask;
+import dev.baton.common.Polling;
 import dev.baton.common.Service;
 import dev.baton.common.ThreadEventLoop;
 import dev.baton.common.UnavailableException;
@@ -18,9 +19,11 @@ import dev.baton.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,7 @@ public final class MetadataCopy implements Service {
   private final Path path;
   private final RemoteMetadataStore store;
   private final ToLongFunction<MetadataImage> readRestoreTimeMs;
+  private final BiPredicate<MetadataImage, MetadataImage> haveLogsDiverged;
   private final List<Table<?>> progressTables;
   private final FeatureGate features;
 
@@ -79,6 +83,7 @@ public final class MetadataCopy implements Service {
    * Starts to update the copy.
    *
    * @param readRestoreTimeMs returns the time of the latest restore in an image's history
+   * @param haveLogsDiverged tests whether two images describe different events at one sequence
    * @param progressTables change all the time, and a restore from their earlier entries is safe
    */
   public MetadataCopy(
@@ -86,7 +91,9 @@ public final class MetadataCopy implements Service {
       RemoteMetadataStore store,
       FeatureGate features,
       ToLongFunction<MetadataImage> readRestoreTimeMs,
+      BiPredicate<MetadataImage, MetadataImage> haveLogsDiverged,
       List<Table<?>> progressTables) {
+    this.haveLogsDiverged = haveLogsDiverged;
     this.progressTables = progressTables;
     this.readRestoreTimeMs = readRestoreTimeMs;
     this.store = store;
@@ -139,12 +146,19 @@ public final class MetadataCopy implements Service {
     return Optional.ofNullable(fault);
   }
 
-  /** Throws {@link InvalidInputException} if the node missed the restore that ended a rehearsal. */
+  /**
+   * Throws {@link InvalidInputException} if the node missed the restore that ended a rehearsal, or
+   * its replicas may contradict the cluster's. After a restore it blocks until a controller
+   * answers.
+   */
   public void requireUsableIn(ClusterSettings settings) {
     if (isOfReplacedRehearsal(settings)) {
       throw new InvalidInputException(
           "data_dir %s holds the data of a rehearsal, but the cluster is not one; start this node on an empty data_dir"
               .formatted(path.getParent()));
+    }
+    if (precedesLogRestart(settings)) {
+      Polling.waitUntil(Long.MAX_VALUE / 2, this::tryRequireUndivergedLog);
     }
   }
 
@@ -170,6 +184,26 @@ public final class MetadataCopy implements Service {
         && stored.findSettings().filter(ClusterSettings::describesRehearsal).isPresent();
   }
 
+  private boolean precedesLogRestart(ClusterSettings current) {
+    return stored
+        .findSettings()
+        .filter(own -> !Objects.equals(own.lastLogRestart(), current.lastLogRestart()))
+        .isPresent();
+  }
+
+  private boolean tryRequireUndivergedLog() {
+    try {
+      if (haveLogsDiverged.test(stored, store.fetchImage(MetadataImage.EMPTY))) {
+        throw new InvalidInputException(
+            "data_dir %s follows routes that a restore has given up, so its replicas can have other events than the cluster at the same sequences; move it away, and start this node on an empty data_dir"
+                .formatted(path.getParent()));
+      }
+      return true;
+    } catch (UnavailableException _) {
+      return false;
+    }
+  }
+
   private void runUpdate() {
     CompletableFuture<Void> update = requestedUpdate.getAndSet(null);
     try {
@@ -185,7 +219,12 @@ public final class MetadataCopy implements Service {
     long previousZxid = fetched.zxid();
     MetadataImage latest = store.fetchImage(fetched);
     if (previousZxid == MetadataImage.EMPTY.zxid()
-        && latest.findSettings().filter(this::isOfReplacedRehearsal).isPresent()) {
+        && latest
+            .findSettings()
+            .filter(settings ->
+                isOfReplacedRehearsal(settings)
+                    || (precedesLogRestart(settings) && haveLogsDiverged.test(stored, latest)))
+            .isPresent()) {
       // The stored copy is the only evidence of where the node's replicas come from.
       return;
     }

@@ -95,6 +95,9 @@ final class ImageSelection {
               : "the backup and the query nodes' copies belong to different clusters: "
                   + clusterIds);
     }
+    if (request.discardLog()) {
+      requireUndivergedLogs(candidates);
+    }
     Candidate selected = selectCandidate(candidates);
     Ancestry ancestry = selected.ancestry();
     for (Candidate other : listNewestPerRestore(candidates)) {
@@ -118,6 +121,24 @@ final class ImageSelection {
     return candidates.stream()
         .filter(candidate -> clusterIds.isEmpty() || clusterIds.contains(candidate.clusterId()))
         .toList();
+  }
+
+  /**
+   * A restore that discards the log keeps the replicas and batch IDs of every node that answers,
+   * also of a lost one, so it must not combine two continuations of one log.
+   */
+  private static void requireUndivergedLogs(List<Candidate> candidates) {
+    List<Candidate> diverged =
+        candidates.stream()
+            .filter(candidate ->
+                candidates.stream()
+                    .anyMatch(other -> candidate.ancestry().hasLogDivergedFrom(other.ancestry())))
+            .toList();
+    if (!diverged.isEmpty()) {
+      throw new UnavailableException(
+          "an earlier restore continued the log without its latest routes, so these can have different events at the same sequences: %s; stop all nodes, move the data_dir of those on one side away, or omit --from for the backup, and repeat \"baton restore\""
+              .formatted(describeCandidates(diverged)));
+    }
   }
 
   private Candidate selectCandidate(List<Candidate> candidates) {
@@ -160,16 +181,18 @@ final class ImageSelection {
 
   private static String describeDivergence(List<Candidate> candidates) {
     return "the metadata has diverged since an earlier restore, and each version lacks changes of environments, keys or rules that another has: %s; stop all nodes and repeat \"baton restore\" with --lost for the nodes, or without --from for the backup, whose changes you give up"
-        .formatted(
-            candidates.stream()
-                .map(candidate ->
-                    candidate.source()
-                        + (candidate.prefix().restoreTimeMs() == 0
-                            ? " (never restored)"
-                            : " (restored at %s)"
-                                .formatted(
-                                    Instant.ofEpochMilli(candidate.prefix().restoreTimeMs()))))
-                .collect(Collectors.joining(", ")));
+        .formatted(describeCandidates(candidates));
+  }
+
+  private static String describeCandidates(List<Candidate> candidates) {
+    return candidates.stream()
+        .map(candidate ->
+            candidate.source()
+                + (candidate.prefix().restoreTimeMs() == 0
+                    ? " (never restored)"
+                    : " (restored at %s)"
+                        .formatted(Instant.ofEpochMilli(candidate.prefix().restoreTimeMs()))))
+        .collect(Collectors.joining(", "));
   }
 
   private boolean tryFetchCopy(String holderName) {

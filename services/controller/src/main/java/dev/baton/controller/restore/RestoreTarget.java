@@ -2,6 +2,7 @@ package dev.baton.controller.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.common.Secrets;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.CountedNode;
@@ -11,6 +12,8 @@ import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +86,9 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
 
   /**
    * Returns the query nodes on which a restore places a data partition, and installs its backup. If
-   * each placed node is absent or lost, any other will do: replicas copy from all of them.
+   * each placed node is absent or lost, any other will do: replicas copy from all of them. The
+   * hosts' topologies may differ in age, so that choice is a rank of each name: the lowest of all
+   * nodes is also the lowest in its own host's topology.
    */
   public static List<String> selectReplicas(
       Placement placement, List<String> queryNodeNames, List<String> lostNodes) {
@@ -92,7 +97,11 @@ public record RestoreTarget(List<NodeInfo> nodes, List<LogCluster> logClusters) 
     List<String> candidates = available.isEmpty() ? queryNodeNames : available;
     return placement.replicas().stream().anyMatch(candidates::contains)
         ? placement.replicas().stream().filter(queryNodeNames::contains).toList()
-        : List.of(candidates.get(placement.partition() % candidates.size()));
+        : List.of(
+            Collections.min(
+                candidates,
+                Comparator.comparing(
+                    name -> Secrets.hashSecret(placement.partition() + "/" + name))));
   }
 
   /** Returns {@code image} without the placements, drains and demotions of other nodes. */

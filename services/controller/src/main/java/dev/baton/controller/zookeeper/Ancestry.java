@@ -36,8 +36,10 @@ public record Ancestry(long discardTimeMs, List<Ancestor> ancestors) {
    *
    * @param tenantZxid its last change of an environment, a key or a rule, or 0
    * @param routeZxid its last change of a route, or 0
+   * @param discardTimeMs identifies its log, as the time of the restore that started it, or 0
    */
-  public record Ancestor(HistoryPrefix prefix, long tenantZxid, long routeZxid) {}
+  public record Ancestor(
+      HistoryPrefix prefix, long tenantZxid, long routeZxid, long discardTimeMs) {}
 
   /** Returns the ancestors of {@code image}, followed by its own history. */
   public static Ancestry ofImage(MetadataImage image) {
@@ -47,13 +49,14 @@ public record Ancestry(long discardTimeMs, List<Ancestor> ancestors) {
     long tenantZxid = image.findLastWriteZxid(TENANT_TABLE_NAMES::contains);
     long routeZxid = image.findLastWriteZxid(Tables.ROUTES.name()::equals);
     long discardZxid = restore != null && restore.discardedLog() ? importZxid : 0;
-    return readStored(image, history)
-        .withAncestors(
-            List.of(
-                new Ancestor(
-                    history.toPrefix(image.zxid()),
-                    tenantZxid > importZxid ? tenantZxid : 0,
-                    routeZxid > importZxid ? routeZxid : discardZxid)));
+    Ancestry stored = readStored(image, history);
+    return stored.withAncestors(
+        List.of(
+            new Ancestor(
+                history.toPrefix(image.zxid()),
+                tenantZxid > importZxid ? tenantZxid : 0,
+                routeZxid > importZxid ? routeZxid : discardZxid,
+                stored.discardTimeMs)));
   }
 
   /** An earlier release's restore is recorded only in {@code history}. */
@@ -66,7 +69,8 @@ public record Ancestry(long discardTimeMs, List<Ancestor> ancestors) {
     HistoryPrefix source = restore.source();
     return new Ancestry(
             restore.discardedLog() ? restore.timeMs() : stored.discardTimeMs, stored.ancestors)
-        .withAncestors(List.of(new Ancestor(source, source.zxid(), source.zxid())));
+        .withAncestors(
+            List.of(new Ancestor(source, source.zxid(), source.zxid(), stored.discardTimeMs)));
   }
 
   /** Adds those of {@code added} whose restore times are not listed yet. */
@@ -89,6 +93,31 @@ public record Ancestry(long discardTimeMs, List<Ancestor> ancestors) {
     return includesTenantChanges(other) && includesChanges(other, Ancestor::routeZxid);
   }
 
+  /**
+   * Returns whether both images have changed the routes of one log without the other's changes, so
+   * that their replicas can have different events at the same sequences. A restore that keeps the
+   * log causes that if {@code --lost} hides the latest routes from it.
+   */
+  public static boolean haveLogsDiverged(MetadataImage first, MetadataImage second) {
+    if (first.findSettings().isEmpty()
+        || second.findSettings().isEmpty()
+        || LineageHistory.ofImage(first).originId() != LineageHistory.ofImage(second).originId()) {
+      return false;
+    }
+    return ofImage(first).hasLogDivergedFrom(ofImage(second));
+  }
+
+  /** Like {@link #haveLogsDiverged}, for two ancestries of one cluster. */
+  public boolean hasLogDivergedFrom(Ancestry other) {
+    List<Ancestor> ownChanges = other.listLackingChanges(this, Ancestor::routeZxid);
+    return listLackingChanges(other, Ancestor::routeZxid).stream()
+        .anyMatch(lacking ->
+            ownChanges.stream()
+                .anyMatch(own ->
+                    own.discardTimeMs == lacking.discardTimeMs
+                        && own.prefix.restoreTimeMs() != lacking.prefix.restoreTimeMs()));
+  }
+
   /** Returns whether a node may continue that has {@code seen} an earlier restore's metadata. */
   boolean includesEssentials(SeenMetadata seen) {
     long restoreTimeMs = seen.lineage().restoreTimeMs();
@@ -97,14 +126,21 @@ public record Ancestry(long discardTimeMs, List<Ancestor> ancestors) {
   }
 
   private boolean includesChanges(Ancestry other, ToLongFunction<Ancestor> getChangeZxid) {
+    return listLackingChanges(other, getChangeZxid).isEmpty();
+  }
+
+  /** Returns the ancestors of {@code other} whose last change this does not include. */
+  private List<Ancestor> listLackingChanges(
+      Ancestry other, ToLongFunction<Ancestor> getChangeZxid) {
     return other.ancestors.stream()
-        .allMatch(ancestor -> {
+        .filter(ancestor -> {
           long zxid = getChangeZxid.applyAsLong(ancestor);
-          return zxid == 0
-              || matchesPrefix(
+          return zxid != 0
+              && !matchesPrefix(
                   ancestor.prefix.restoreTimeMs(),
                   prefix -> prefix.includesChange(ancestor.prefix, zxid));
-        });
+        })
+        .toList();
   }
 
   /** Nothing is known of the histories before the first ancestor, so they count as included. */

@@ -75,6 +75,50 @@ class RepeatedRestoreTest {
         .isEqualTo(copies.get("a"));
   }
 
+  /** Node b was lost in a restore that kept the log, and has read a segment that a never saw. */
+  @Test
+  void operatorChoosesBetweenTwoContinuationsOfOneLog() {
+    MetadataImage continued = changeRoute(restoreImage(stale, 100, false));
+    MetadataImage returned = changeRoute(stale);
+    Map<String, MetadataImage> copies = Map.of("a", continued, "b", returned);
+
+    assertThatThrownBy(() -> selectImage(DISCARDING, MetadataImage.EMPTY, copies))
+        .hasMessageContaining("same sequences");
+    assertThatThrownBy(() -> selectImage(DISCARDING, returned, Map.of("a", continued)))
+        .hasMessageContaining("same sequences");
+    assertThatThrownBy(
+            () -> selectImage(new RestoreRequest(true, false, List.of("b")), stale, copies))
+        .hasMessageContaining("same sequences");
+    assertThat(
+            selectImage(DISCARDING, stale, Map.of("a", continued, "b", MetadataImage.EMPTY))
+                .image())
+        .isEqualTo(continued);
+  }
+
+  @Test
+  void logHasDivergedOnlyIfBothHistoriesContinuedIt() {
+    MetadataImage returned = changeRoute(stale);
+    MetadataImage refused = restoreImage(stale, 100, false);
+    MetadataImage discarded = changeRoute(restoreImage(refused, 200, true));
+    MetadataImage continued = changeRoute(refused);
+
+    for (MetadataImage image :
+        List.of(
+            stale,
+            refused,
+            discarded,
+            changeRoute(restoreImage(discarded, 300, false)),
+            changeRoute(restoreImage(returned, 100, false)))) {
+      assertThat(Ancestry.haveLogsDiverged(returned, image)).isFalse();
+      assertThat(Ancestry.haveLogsDiverged(image, returned)).isFalse();
+    }
+    for (MetadataImage image : List.of(continued, restoreImage(continued, 200, true))) {
+      assertThat(Ancestry.haveLogsDiverged(returned, image)).isTrue();
+      assertThat(Ancestry.haveLogsDiverged(image, returned)).isTrue();
+      assertThat(Ancestry.haveLogsDiverged(stale, image)).isFalse();
+    }
+  }
+
   @Test
   void ignoresTheCopiesOfARehearsal() {
     ClusterSettings settings =

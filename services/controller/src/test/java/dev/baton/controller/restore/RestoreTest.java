@@ -110,7 +110,27 @@ class RestoreTest {
                 .values())
         .allMatch(placement -> placement.writers().isEmpty() && placement.jobNodes().isEmpty())
         .map(Placement::replicas)
-        .containsExactly(List.of("b"), List.of("b"), List.of("a"), List.of("lost", "a"), List.of());
+        .containsExactly(List.of("b"), List.of("a"), List.of("a"), List.of("lost", "a"), List.of());
+  }
+
+  /** Each host was installed with the nodes up to its own, and the first two are lost. */
+  @Test
+  void someHostInstallsEachPartitionAlthoughTheirTopologiesDiffer() {
+    List<String> names = List.of("lost-1", "lost-2", "a", "b", "c", "d");
+    List<String> lostNames = names.subList(0, 2);
+    for (int partition = 0; partition < 64; partition++) {
+      Placement placement = new Placement(partition, List.of(), lostNames, List.of());
+
+      assertThat(names.subList(2, names.size()))
+          .as("the hosts that may install partition %d", partition)
+          .anyMatch(host ->
+              RestoreTarget.selectReplicas(
+                      placement,
+                      // Host a has received the latest topology since.
+                      host.equals("a") ? names : names.subList(0, names.indexOf(host) + 1),
+                      lostNames)
+                  .contains(host));
+    }
   }
 
   @Test

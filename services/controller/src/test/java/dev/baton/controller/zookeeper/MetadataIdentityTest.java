@@ -304,7 +304,13 @@ class MetadataIdentityTest {
     Path copyDirectory = directory.resolve(MetadataCopy.DIRECTORY_NAME);
     Path unreadable = Files.createDirectories(copyDirectory.resolve("image"));
     try (MetadataCopy copy =
-        new MetadataCopy(directory, store, () -> FeatureGate.INITIAL_LEVEL, _ -> 0, List.of())) {
+        new MetadataCopy(
+            directory,
+            store,
+            () -> FeatureGate.INITIAL_LEVEL,
+            _ -> 0,
+            (_, _) -> false,
+            List.of())) {
       assertThatThrownBy(() -> MetadataImage.EMPTY.fetchChanges(copy::answerRequest))
           .isInstanceOf(UnavailableException.class);
 
@@ -318,7 +324,8 @@ class MetadataIdentityTest {
   @Test
   void requestedUpdateStoresEveryEarlierChange(@TempDir Path directory) throws IOException {
     try (MetadataCopy copy =
-        new MetadataCopy(directory, store, FeatureGate.ALL_ENABLED, _ -> 0, List.of())) {
+        new MetadataCopy(
+            directory, store, FeatureGate.ALL_ENABLED, _ -> 0, (_, _) -> false, List.of())) {
       for (int index = 0; index < 5; index++) {
         String value = "value" + index;
         store.updateEntry(TABLE, "a", _ -> value).join();
@@ -329,6 +336,29 @@ class MetadataIdentityTest {
             .containsEntry("a", value);
       }
     }
+  }
+
+  @Test
+  void copyOfADivergedLogIsKeptAndRefusedAfterTheLogIsDiscarded(@TempDir Path directory)
+      throws IOException {
+    MetadataImage own = store.fetchImage(MetadataImage.EMPTY);
+    new ImageDirectory(directory.resolve(MetadataCopy.DIRECTORY_NAME)).writeImage(own);
+    ClusterSettings restarted =
+        own.findSettings()
+            .orElseThrow()
+            .withLogRestart(new ClusterSettings.LastLogRestart(100, false), "blue");
+    store.updateEntry(Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> restarted).join();
+
+    try (MetadataCopy copy =
+        new MetadataCopy(
+            directory, store, FeatureGate.ALL_ENABLED, _ -> 0, (_, _) -> true, List.of())) {
+      copy.requestUpdate().join();
+
+      assertThatThrownBy(() -> copy.requireUsableIn(restarted))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("same sequences");
+    }
+    assertThat(MetadataCopy.readStoredImage(directory).zxid()).isEqualTo(own.zxid());
   }
 
   @Test
