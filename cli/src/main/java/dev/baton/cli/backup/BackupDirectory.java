@@ -13,7 +13,9 @@ import dev.baton.common.Versioned;
 import dev.baton.controller.restore.MetadataRestore;
 import dev.baton.controller.zookeeper.Ancestry;
 import dev.baton.controller.zookeeper.HistoryPrefix;
+import dev.baton.log.route.Route;
 import dev.baton.metadata.MetadataStore;
+import dev.baton.metadata.Table;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataImage;
 import dev.baton.metadata.registry.ClusterSettings;
@@ -92,13 +94,24 @@ public record BackupDirectory(Path path) {
                   .toList()));
       MetadataImage image = fetchImage.get();
       storeMetadata(image);
-      Set<NodeInfo> queryNodes = new HashSet<>(image.readTable(Tables.NODES).values());
-      queryNodes.removeIf(node -> node.role() != Role.QUERY);
-      for (int partition = 0; partition < settings.partitionCount(); partition++) {
-        getBatchIds().saveIds(cluster.rpc(), queryNodes, partition);
-      }
+      saveBatchIds(cluster, image, settings.partitionCount());
     }
     return new Result(settings, faults);
+  }
+
+  /** The query nodes lack the IDs that an earlier release has read, and a writer may be down. */
+  private void saveBatchIds(ClusterAccess cluster, MetadataImage image, int partitionCount) {
+    Set<NodeInfo> responsiveNodes = new HashSet<>(image.readTable(Tables.NODES).values());
+    Map<String, Route> routes = image.readTable(Tables.ROUTES);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      Route route = routes.get(Table.formatKey(partition));
+      String writer = route == null ? "" : route.currentSegment().writer();
+      Set<NodeInfo> sources = new HashSet<>(responsiveNodes);
+      sources.removeIf(node -> node.role() != Role.QUERY && !node.name().equals(writer));
+      responsiveNodes.removeAll(sources);
+      getBatchIds().saveIds(cluster.rpc(), sources, partition);
+      responsiveNodes.addAll(sources);
+    }
   }
 
   public MetadataImage readMetadata() throws IOException {

@@ -101,12 +101,12 @@ public record BatchIdFiles(Path directory) {
   }
 
   /**
-   * Replaces the file with the IDs in the memory of {@code queryNodes}, if they have any. Removes
-   * the nodes that do not answer from that set.
+   * Replaces the file with the IDs of {@code nodes}, if they have any. Removes the nodes that do
+   * not answer from that set.
    */
-  void saveIds(RpcClient rpc, Set<NodeInfo> queryNodes, int partition) {
+  void saveIds(RpcClient rpc, Set<NodeInfo> nodes, int partition) {
     RecentBatchIds ids = new RecentBatchIds();
-    ids.fetchFrom(rpc, queryNodes, AbandonMethods.READ_IDS, partition);
+    ids.fetchFrom(rpc, nodes, AbandonMethods.READ_IDS, partition);
     writeRuns(partition, ids.streamRuns(0).toList());
   }
 

@@ -17,7 +17,11 @@ import dev.baton.controller.restore.RestoreRequest;
 import dev.baton.controller.zookeeper.LineageHistory;
 import dev.baton.log.Checkpoint;
 import dev.baton.log.Position;
+import dev.baton.log.format.IdRun;
 import dev.baton.log.route.Route;
+import dev.baton.log.route.Segment;
+import dev.baton.log.segment.SegmentId;
+import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.client.ImageDirectory;
 import dev.baton.metadata.client.MetadataCopy;
@@ -32,6 +36,7 @@ import dev.baton.metadata.registry.PartitionProgress;
 import dev.baton.metadata.registry.Placement;
 import dev.baton.metadata.registry.Role;
 import dev.baton.metadata.registry.Tables;
+import dev.baton.node.NodeContext;
 import dev.baton.node.PartitionStatus;
 import dev.baton.node.TestNodes;
 import dev.baton.replica.file.Manifest;
@@ -42,6 +47,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,6 +152,37 @@ class BackupTest {
 
     assertThat(result.faults()).containsOnlyKeys(0);
     assertThat(backup.readMetadata().zxid()).isEqualTo(11);
+  }
+
+  @Test
+  void savesTheBatchIdsThatOnlyTheWriterKnows() throws IOException {
+    ClusterSettings settings = new ClusterSettings("test", 1, 1, "blue");
+    Route route =
+        new Route(0, 2, List.of(Segment.ofOpen(new SegmentId(0, 1, 7), "blue", "ingest-1")));
+    IdRun run = new IdRun(0, 0, new long[] {1, 2}, new long[] {10});
+    BackupDirectory backup = new BackupDirectory(directory.resolve("backup"));
+    InMemoryMetadataStore metadata = new InMemoryMetadataStore();
+    metadata.updateEntry(Tables.SETTINGS, Tables.SINGLETON_KEY, _ -> settings).join();
+
+    try (TestNodes nodes = new TestNodes(metadata, directory)) {
+      NodeContext writer = nodes.startNode("ingest-1", Role.INGEST, "a");
+      writer
+          .rpc()
+          .addMethod(
+              AbandonMethods.READ_IDS,
+              request ->
+                  CompletableFuture.completedFuture(
+                      request.fromSequence() == 0 ? List.of(run) : List.of()));
+      MetadataImage image =
+          createImage(11)
+              .replaceTable(Tables.NODES, Map.of("ingest-1", writer.self()))
+              .replaceTable(Tables.ROUTES, Map.of("0", route));
+      backup.updateFrom(nodes.createClientAccess(), () -> image);
+    }
+
+    assertThat(backup.getBatchIds().readRuns(0))
+        .map(saved -> saved.getEndSequence(0))
+        .containsExactly(10L);
   }
 
   @Test

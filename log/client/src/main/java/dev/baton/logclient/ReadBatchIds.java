@@ -73,11 +73,7 @@ final class ReadBatchIds {
   List<IdRun> copyRuns(AbandonMethods.IdRequest request, int maxCopiedCount) {
     BatchIdList ids =
         Objects.requireNonNullElseGet(partitions.get(request.partition()), Partition::new).ids;
-    long index = ids.endIndex();
-    while (index > ids.firstIndex() && ids.getEndSequence(index - 1) > request.fromSequence()) {
-      index--;
-    }
-    return ids.copyRuns(index, maxCopiedCount, true);
+    return ids.copyRunsAbove(request.fromSequence(), maxCopiedCount);
   }
 
   /** Takes from a partition that has not been read for a window, or else from the largest. */

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 final class ReadReporter {
   private static final Logger LOG = LoggerFactory.getLogger(ReadReporter.class);
   private static final long INTERVAL_MS = 250;
-  private static final int MAX_REPLY_ID_COUNT = 65_536;
 
   private final EventLoop loop;
   private final FeatureGate features;
@@ -125,7 +124,8 @@ final class ReadReporter {
                 .readRuns(request)
                 .thenApplyAsync(
                     saved ->
-                        selectEarlierRuns(batchIds.copyRuns(request, MAX_REPLY_ID_COUNT), saved),
+                        selectEarlierRuns(
+                            batchIds.copyRuns(request, AbandonMethods.MAX_REPLY_ID_COUNT), saved),
                     loop)
                 .thenCombine(newStore.readCopiedRuns(request), BatchIdPages::mergePages));
   }

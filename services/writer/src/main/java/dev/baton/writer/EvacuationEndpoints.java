@@ -44,6 +44,16 @@ record EvacuationEndpoints(
     transport.serveMethod(node, AbandonMethods.COPY, this::handleCopy);
     transport.serveMethod(
         node,
+        AbandonMethods.READ_IDS,
+        request ->
+            CompletableFuture.completedFuture(
+                agents
+                    .get(request.partition())
+                    .state()
+                    .window()
+                    .copyRunsAbove(request.fromSequence(), AbandonMethods.MAX_REPLY_ID_COUNT)));
+    transport.serveMethod(
+        node,
         AbandonMethods.REMOVE_IDS,
         command -> agents.get(command.segment().partition()).removeIds(command));
   }

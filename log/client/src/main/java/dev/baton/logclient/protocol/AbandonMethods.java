@@ -11,6 +11,9 @@ import java.util.List;
 
 /** The calls by which a controller continues the partitions of a lost log cluster. */
 public final class AbandonMethods {
+  /** For one reply to {@link #READ_IDS}. */
+  public static final int MAX_REPLY_ID_COUNT = 65_536;
+
   /** Asks an ingest node what it knows of a segment. */
   public static final RpcMethod<SegmentId, SegmentKnowledge> INSPECT =
       RpcMethod.ofJson("writer.inspect", SegmentId.class, SegmentKnowledge.class);
@@ -34,8 +37,9 @@ public final class AbandonMethods {
       RpcMethod.ofJson("writer.remove-ids", IdRemoval.class, Integer.class);
 
   /**
-   * Asks a query node for the IDs of the batches that its replica has read. Replies with the first
-   * ones, or with none at the end. Needs {@code Feature.BATCH_ID_REMOVAL}.
+   * Asks a query node for the IDs of the batches that its replica has read, or a writer for those
+   * of its window. Replies with the first ones, or with none at the end. Needs {@code
+   * Feature.BATCH_ID_REMOVAL}.
    */
   public static final RpcMethod<IdRequest, List<IdRun>> READ_IDS =
       new RpcMethod<>(

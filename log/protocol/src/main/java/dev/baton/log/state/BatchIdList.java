@@ -131,6 +131,15 @@ public final class BatchIdList {
     return runs;
   }
 
+  /** Returns the first of the newest IDs that are known to end above {@code fromSequence}. */
+  public List<IdRun> copyRunsAbove(long fromSequence, int maxIdCount) {
+    long index = endIndex;
+    while (index > firstIndex && getEndSequence(index - 1) > fromSequence) {
+      index--;
+    }
+    return copyRuns(index, maxIdCount, true);
+  }
+
   /**
    * Removes the oldest chunks whose IDs were all added before {@code logTimeMs}. {@code listener}
    * first gets each of their indexes.

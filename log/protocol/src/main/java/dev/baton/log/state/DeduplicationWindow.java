@@ -54,6 +54,11 @@ public final class DeduplicationWindow {
     return ids.copyRuns(fromIndex, maxIdCount, features.isEnabled(Feature.BATCH_SEQUENCES));
   }
 
+  /** Returns {@link BatchIdList#copyRunsAbove} of the window. */
+  public List<IdRun> copyRunsAbove(long fromSequence, int maxIdCount) {
+    return ids.copyRunsAbove(fromSequence, maxIdCount);
+  }
+
   /**
    * Adds the IDs of {@code run} from {@link #endIndex()} on. A run that starts above that index
    * states that all IDs before it have expired.

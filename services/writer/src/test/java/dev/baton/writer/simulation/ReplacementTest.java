@@ -10,10 +10,12 @@ import dev.baton.log.PartitionCursor;
 import dev.baton.log.Position;
 import dev.baton.log.ReadResult;
 import dev.baton.log.SequenceRange;
+import dev.baton.log.format.IdRun;
 import dev.baton.log.map.MappedAppender;
 import dev.baton.log.map.PartitionMap;
 import dev.baton.log.simulation.Simulation;
 import dev.baton.logclient.RemotePartitionedLog;
+import dev.baton.logclient.protocol.AbandonMethods;
 import dev.baton.logclient.protocol.UsageMethods;
 import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Tables;
@@ -172,6 +174,27 @@ class ReplacementTest {
         .containsExactly(false, true, false);
     assertThat(acks.get(1).exceptionNow()).hasMessageContaining("cannot be recorded");
     assertThat(readBatches(0)).hasSize(3);
+  }
+
+  @Test
+  void writerServesTheIdsOfItsWindowToABackup() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+
+    CompletableFuture<List<IdRun>> reply =
+        cluster
+            .rpc()
+            .createClient(cluster.getNode("client").process())
+            .call(
+                SimulatedCluster.toEndpoint(cluster.getCurrentSegment(0).writer()),
+                AbandonMethods.READ_IDS,
+                new AbandonMethods.IdRequest(0, 2),
+                5_000);
+    simulation.advanceTime(1_000);
+
+    assertThat(reply).isCompleted();
+    assertThat(reply.resultNow().getFirst().endSequences()).containsExactly(4, 6);
+    assertThat(reply.resultNow().getFirst().words()).containsExactly(7, 1, 7, 2);
   }
 
   private ReplicaGaps getGaps() {
