@@ -248,6 +248,7 @@ code of its time, so some names in it no longer exist.
 - [S8: A cut of one link paused a switch to Kafka](bug-cut-link-fails-kafka-check.md)
 - [rulefix-2, rulefix-3: Edits did not apply to queued notifications and overdue evaluations](bug-edits-miss-queued-work.md)
 - [K19: an SDK's first export was not counted](bug-first-export-omitted.md)
+- [apps-4: A formula with `COALESCE` resolved when one of its sums had no events](bug-coalesce-hides-empty-sum.md)
 - [rulefix-1: A burst before a new trigger's first whole window was never evaluated](bug-first-window-never-evaluated.md)
 - [After `abandon`, a former replica's files stopped answers for 60 s](bug-former-replica-delays-answers.md)
 - [Full links were treated as faults (history-2, history-3, history-4, links-1)](bug-full-links.md)

@@ -10,8 +10,14 @@
 
 **Cost.** A `GET` reads the metadata, and waits up to 2 s for controllers that have just failed. The first two need feature level 4.
 
-**What remains of rulefix-3** (`KnownAlertIssuesTest`). Of several other edits during one outage, only the last is applied, so the time between them is judged by the definition before the
-first. A full fix needs every revision in the metadata, at 32 KiB each. Skipping that time was rejected, because a small change of a threshold would then lose true alerts.
+## rulefix-3: The time between two edits was judged by the condition before them
+
+Of several edits during one outage, the jobs get only the last. Storing every revision would take 32 KiB each, and skipping that time would lose true alerts after a small change of a threshold.
+A rule now stores its last eight conditions as a threshold and a digest of the rest. An overdue evaluation uses the threshold of its time if the digest is that of the running definition.
+Otherwise the counts cannot answer it, so it gives no verdict, and the rule has `evaluations_skipped`.
+
+**Cost.** About 100 bytes of metadata for each condition, outside the environment's limit. A group that would exceed its 100 KiB forgets those of its least recently edited rules, so that no edit is refused
+for them; an outage that spans that and two edits of such a rule has the old behavior. **Tests:** `DelayedEvaluationTest`, `RuleStoreTest`.
 
 ## apps-1: An edit with a new password sent its own resolution with the old one
 

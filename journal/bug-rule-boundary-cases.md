@@ -11,5 +11,8 @@
 
 Making every sum wait was [tried and undone](bug-open-limits-of-alerts.md). The finder's own case, +90 and then -100, still fires and resolves, and that is right: a query of the window
 gives 90 in between, and an old trigger does the same. The alert is false only if the negative value precedes the rule. **Cost:** saving a `SUM` trigger runs a query of up to 5 s.
-**What remains** (`KnownAlertIssuesTest`): a negative value that the query misses, because it fails, or the value arrives in the seconds before the activation or has an older timestamp.
-Waiting after a failed query would keep large sums from firing for a whole window.
+A query that failed at first counted as "no negative value". It now makes the trigger wait (`RuleValidatorTest`). **Cost:** a sum whose window takes over 5 s to query cannot fire for one `time_range`.
+
+**What remains** (`KnownAlertIssuesTest`): a negative value that arrives between the query and the activation, or has a timestamp before the window. The jobs count nothing from before the activation, and
+queries select by timestamp and not by arrival, so nothing can tell that case from one without the value. The only complete fix is thus to make every sum wait, which was the attempt above: it withholds the true alerts of
+every new sum for a whole window, which all releases send and `JobsIT` requires.

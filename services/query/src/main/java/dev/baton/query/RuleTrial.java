@@ -2,7 +2,6 @@ package dev.baton.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.baton.common.BatonException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
@@ -90,8 +89,7 @@ public final class RuleTrial {
   }
 
   /**
-   * Returns whether one of {@code sums} has a negative operand in the last {@code rangeSeconds},
-   * and false if the query fails.
+   * Returns whether one of {@code sums} has a negative operand in the last {@code rangeSeconds}.
    */
   public boolean hasNegativeValues(
       Environment environment,
@@ -123,7 +121,8 @@ public final class RuleTrial {
           Json.parse(runTrial(environment, operation, SEARCH_TIMEOUT_MS), JsonNode.class);
       return minimums.stream()
           .anyMatch(minimum -> result.findPath(minimum.toString()).asDouble() < 0);
-    } catch (BatonException _) {
+    } catch (DerivedMetricException | InvalidInputException _) {
+      // Queries have no minimum of such a column.
       return false;
     }
   }

@@ -22,7 +22,7 @@ record RuleLimit(long maxCost, String description, ToLongFunction<Rule> cost) {
               3 << 20,
               "3072 KiB",
               rule ->
-                  (long) Json.toBytes(rule).length
+                  (long) Json.toBytes(rule.withoutPriorConditions()).length
                       + (rule.spec().toMeasurement(rule.dataset()).hasSketch() ? 16 << 10 : 0)),
           new RuleLimit(16_384, "16384 filters", RuleCosts::countWeightedFilters),
           new RuleLimit(

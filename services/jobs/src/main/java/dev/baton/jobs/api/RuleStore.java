@@ -272,6 +272,7 @@ public final class RuleStore {
                       rules.removeIf(rule -> rule.id().equals(id));
                       if (replacement != null) {
                         rules.add(replacement);
+                        trimPriorConditions(rules);
                         checkGroup(
                             environment,
                             replacement,
@@ -414,6 +415,15 @@ public final class RuleStore {
                               Stream.of(rule))
                           .toList(),
                       1)));
+    }
+  }
+
+  /** Makes {@code rules}, which are in the order of their last changes, fit their group. */
+  private static void trimPriorConditions(List<Rule> rules) {
+    int byteCount = Json.toBytes(rules).length;
+    for (int index = 0; index < rules.size() && byteCount > MAX_GROUP_BYTES; index++) {
+      Rule trimmed = rules.get(index).withoutPriorConditions();
+      byteCount -= Json.toBytes(rules.set(index, trimmed)).length - Json.toBytes(trimmed).length;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.jobs.api;
 
+import dev.baton.common.BatonException;
 import dev.baton.common.Feature;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.Json;
@@ -58,14 +59,18 @@ public record RuleValidator(
             .filter(calculation -> calculation.op() == CalculationOperator.SUM)
             .toList();
     Measurement.Selection selection = spec.toMeasurement(dataset).selection();
-    return !sums.isEmpty()
-        && signChecker.hasNegativeValues(
-            environment,
-            dataset,
-            selection.filters(),
-            selection.combination(),
-            sums,
-            spec.listAlerts().getFirst().rangeSeconds());
+    try {
+      return !sums.isEmpty()
+          && signChecker.hasNegativeValues(
+              environment,
+              dataset,
+              selection.filters(),
+              selection.combination(),
+              sums,
+              spec.listAlerts().getFirst().rangeSeconds());
+    } catch (BatonException _) {
+      return true;
+    }
   }
 
   private void validateRule(Environment environment, String dataset, RuleSpec spec) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param toggleRevisions the latest revisions that disabled and enabled it, in turn. The jobs see
  *     only the last revision after an outage. Needs {@code Feature.ALERT_HISTORY}.
  * @param hasNegativeValues whether a column that it sums had a negative value in the range before
- *     it was saved. Needs {@code Feature.ALERT_HISTORY}.
+ *     it was saved, or the query for that failed. Needs {@code Feature.ALERT_HISTORY}.
+ * @param priorConditions oldest first. Needs {@code Feature.ALERT_HISTORY}.
  */
 public record Rule(
     String id,
@@ -31,7 +32,8 @@ public record Rule(
         RuleSpec spec,
     @Nullable Long priorDeletionMs,
     @Nullable List<Long> toggleRevisions,
-    @Nullable Boolean hasNegativeValues) {
+    @Nullable Boolean hasNegativeValues,
+    @Nullable List<PriorCondition> priorConditions) {
   private static final int MAX_TOGGLE_COUNT = 8;
 
   /** A time during which a rule was disabled. */
@@ -43,14 +45,14 @@ public record Rule(
 
   public Rule(
       String id, long revision, String dataset, RuleSpec spec, @Nullable Long priorDeletionMs) {
-    this(id, revision, dataset, spec, priorDeletionMs, null, null);
+    this(id, revision, dataset, spec, priorDeletionMs, null, null, null);
   }
 
   public Rule(String id, long revision, String dataset, RuleSpec spec) {
     this(id, revision, dataset, spec, null);
   }
 
-  /** Returns the next revision, with its {@code toggleRevisions}. */
+  /** Returns the next revision, with its {@code toggleRevisions} and {@code priorConditions}. */
   public Rule withRevision(long nextRevision, RuleSpec nextSpec) {
     List<Long> toggles = new ArrayList<>(Objects.requireNonNullElse(toggleRevisions, List.of()));
     if (spec.disabled() && toggles.size() % 2 == 0) {
@@ -70,12 +72,35 @@ public record Rule(
         nextSpec,
         priorDeletionMs,
         toggles.isEmpty() ? null : toggles,
-        null);
+        null,
+        PriorCondition.appendCondition(
+            Objects.requireNonNullElse(priorConditions, List.of()), this));
   }
 
   public Rule withNegativeValues(boolean hasAny) {
     return new Rule(
-        id, revision, dataset, spec, priorDeletionMs, toggleRevisions, hasAny ? true : null);
+        id,
+        revision,
+        dataset,
+        spec,
+        priorDeletionMs,
+        toggleRevisions,
+        hasAny ? true : null,
+        priorConditions);
+  }
+
+  /** Limits and costs omit {@code priorConditions}, so that an edit alone raises none. */
+  public Rule withoutPriorConditions() {
+    return new Rule(
+        id, revision, dataset, spec, priorDeletionMs, toggleRevisions, hasNegativeValues, null);
+  }
+
+  /** Returns the alert of this trigger as if it were enabled and had {@code threshold}. */
+  public AlertPolicy createAlert(TriggerSpec.Threshold threshold) {
+    RuleSpec changed = ((TriggerSpec) spec).withThreshold(threshold);
+    return new Rule(id, revision, dataset, changed, null, null, hasNegativeValues, null)
+        .listAlerts()
+        .getFirst();
   }
 
   /** The last range ends at this revision if that is disabled. */

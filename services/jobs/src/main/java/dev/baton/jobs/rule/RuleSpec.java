@@ -22,4 +22,7 @@ public sealed interface RuleSpec permits TriggerSpec, SloSpec {
   default List<Recipient> listRecipients() {
     return listAlerts().stream().flatMap(alert -> alert.recipients().stream()).toList();
   }
+
+  /** Returns, for each alert, a digest of what decides it, except for a trigger's threshold. */
+  List<String> listConditionDigests();
 }

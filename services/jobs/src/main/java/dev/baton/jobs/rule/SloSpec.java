@@ -1,6 +1,7 @@
 package dev.baton.jobs.rule;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.baton.common.Json;
 import dev.baton.scan.Filter;
 import dev.baton.scan.FilterCombination;
 import dev.baton.scan.Specifications;
@@ -77,6 +78,18 @@ public record SloSpec(
   @Override
   public List<AlertPolicy> listAlerts() {
     return burnAlerts.stream().map(alert -> alert.toPolicy(this)).toList();
+  }
+
+  @Override
+  public List<String> listConditionDigests() {
+    String objective =
+        Json.MAPPER
+            .valueToTree(
+                List.of(filters, filterCombination, goodFilters, targetPerMillion, timePeriodDays))
+            .toString();
+    return listAlerts().stream()
+        .map(alert -> GroupKeys.computeDigest(objective + alert.description()))
+        .toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.baton.jobs.rule;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
 import dev.baton.scan.Aggregate;
 import dev.baton.scan.Calculation;
 import dev.baton.scan.CalculationOperator;
@@ -171,6 +172,16 @@ public record TriggerSpec(
   @Override
   public List<Recipient> listRecipients() {
     return recipients;
+  }
+
+  @Override
+  public List<String> listConditionDigests() {
+    return List.of(GroupKeys.computeDigest(Json.MAPPER.valueToTree(query).toString()));
+  }
+
+  /** The result is enabled. */
+  TriggerSpec withThreshold(Threshold next) {
+    return new TriggerSpec(name, description, query, next, frequency, recipients, false);
   }
 
   /** Returns whether the result of {@code op} starts at 0 and grows with the events. */

@@ -2,7 +2,9 @@ package dev.baton.jobs.state;
 
 import dev.baton.jobs.rule.AlertPolicy;
 import dev.baton.jobs.rule.Rule;
+import dev.baton.jobs.rule.TriggerSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,9 @@ record AlertHistory(
     @Nullable Long misplacedSecond,
     long restartSecond,
     List<String> knownKeys,
-    List<Predecessor> predecessors) {
-  static final AlertHistory EMPTY = new AlertHistory(null, 0, List.of(), List.of());
+    List<Predecessor> predecessors,
+    @Nullable List<Substitution> substitutions) {
+  static final AlertHistory EMPTY = new AlertHistory(null, 0, List.of(), List.of(), null);
   static final int MAX_KNOWN_KEY_BYTES = 256 << 10;
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int MAX_PREDECESSOR_COUNT = 4;
@@ -28,14 +31,52 @@ record AlertHistory(
   /** An alert of an earlier revision, which applies up to {@code endSecond}. */
   record Predecessor(Rule rule, int alertIndex, long endSecond) {}
 
-  /** Returns the policy that applied at {@code second}. */
-  AlertPolicy selectPolicy(long second, AlertPolicy current) {
-    for (Predecessor predecessor : predecessors) {
-      if (second <= predecessor.endSecond()) {
-        return predecessor.rule().listAlerts().get(predecessor.alertIndex());
+  /**
+   * Stands for a {@link MissedRevision} after {@code startSecond}, up to {@code endSecond}.
+   *
+   * @param isEvaluable whether that had this alert, apart from a trigger's {@code threshold}
+   */
+  record Substitution(
+      long startSecond,
+      long endSecond,
+      boolean isEvaluable,
+      TriggerSpec.@Nullable Threshold threshold) {}
+
+  /**
+   * Returns the policy that applied at {@code second}, unless the alert's window cannot answer it.
+   * {@code current} is the alert's policy in {@code rule}.
+   */
+  Optional<AlertPolicy> findPolicy(long second, Rule rule, AlertPolicy current) {
+    Optional<Predecessor> predecessor =
+        predecessors.stream().filter(candidate -> second <= candidate.endSecond()).findFirst();
+    for (Substitution substitution : listSubstitutions()) {
+      if (second > substitution.startSecond() && second <= substitution.endSecond()) {
+        if (!substitution.isEvaluable()) {
+          return Optional.empty();
+        }
+        if (substitution.threshold() != null) {
+          return Optional.of(
+              predecessor
+                  .map(Predecessor::rule)
+                  .orElse(rule)
+                  .createAlert(substitution.threshold()));
+        }
       }
     }
-    return current;
+    return Optional.of(
+        predecessor
+            .map(found -> found.rule().listAlerts().get(found.alertIndex()))
+            .orElse(current));
+  }
+
+  /** Replaces the substitutions that end after {@code second}. */
+  AlertHistory withSubstitutions(long second, List<Substitution> later) {
+    return withRanges(
+        predecessors,
+        Stream.concat(
+                listSubstitutions().stream().filter(earlier -> earlier.endSecond() <= second),
+                later.stream())
+            .toList());
   }
 
   static long estimateKeyBytes(String key) {
@@ -43,15 +84,15 @@ record AlertHistory(
   }
 
   AlertHistory withRestart(long second) {
-    return new AlertHistory(misplacedSecond, second, knownKeys, predecessors);
+    return new AlertHistory(misplacedSecond, second, knownKeys, predecessors, substitutions);
   }
 
   AlertHistory withMisplacement(long second) {
-    return new AlertHistory(second, restartSecond, knownKeys, predecessors);
+    return new AlertHistory(second, restartSecond, knownKeys, predecessors, substitutions);
   }
 
   AlertHistory withoutKeys() {
-    return new AlertHistory(misplacedSecond, restartSecond, List.of(), predecessors);
+    return new AlertHistory(misplacedSecond, restartSecond, List.of(), predecessors, substitutions);
   }
 
   /** Adds the first of {@code keys} that fit {@link #MAX_KNOWN_KEY_BYTES}. */
@@ -65,7 +106,11 @@ record AlertHistory(
       }
     }
     return new AlertHistory(
-        misplacedSecond, restartSecond, List.copyOf(merged.subList(0, count)), predecessors);
+        misplacedSecond,
+        restartSecond,
+        List.copyOf(merged.subList(0, count)),
+        predecessors,
+        substitutions);
   }
 
   /** Returns whether {@link #withPredecessor} would omit its argument. */
@@ -80,19 +125,34 @@ record AlertHistory(
         knownKeys,
         Stream.concat(predecessors.stream(), Stream.of(predecessor))
             .limit(MAX_PREDECESSOR_COUNT)
-            .toList());
+            .toList(),
+        substitutions);
   }
 
   /** Drops what no evaluation after {@code evaluatedSecond} needs. */
   AlertHistory advanceTo(long evaluatedSecond) {
-    return predecessors.isEmpty()
+    return predecessors.isEmpty() && substitutions == null
         ? this
-        : new AlertHistory(
-            misplacedSecond,
-            restartSecond,
-            knownKeys,
+        : withRanges(
             predecessors.stream()
                 .filter(predecessor -> predecessor.endSecond() > evaluatedSecond)
+                .toList(),
+            listSubstitutions().stream()
+                .filter(substitution -> substitution.endSecond() > evaluatedSecond)
                 .toList());
+  }
+
+  private List<Substitution> listSubstitutions() {
+    return substitutions == null ? List.of() : substitutions;
+  }
+
+  private AlertHistory withRanges(
+      List<Predecessor> nextPredecessors, List<Substitution> nextSubstitutions) {
+    return new AlertHistory(
+        misplacedSecond,
+        restartSecond,
+        knownKeys,
+        nextPredecessors,
+        nextSubstitutions.isEmpty() ? null : nextSubstitutions);
   }
 }

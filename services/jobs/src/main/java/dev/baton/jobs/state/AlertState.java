@@ -181,6 +181,10 @@ final class AlertState {
     history = history.withKeys(keys);
   }
 
+  void replaceSubstitutions(long afterSecond, List<AlertHistory.Substitution> substitutions) {
+    history = history.withSubstitutions(afterSecond, substitutions).advanceTo(evaluatedSecond);
+  }
+
   void recordMisplacement(long second) {
     history = history.withMisplacement(second);
   }
@@ -279,11 +283,11 @@ final class AlertState {
         + (firstWindow == null ? 0 : firstWindow.estimateBytes());
   }
 
-  void openIncident(Incident.Source source, Number value, long second) {
+  void openIncident(Rule rule, Incident.Source source, Number value, long second) {
     Incident incident =
         new Incident(
             source,
-            history.selectPolicy(second, policy).description(),
+            history.findPolicy(second, rule, policy).orElse(policy).description(),
             value,
             second,
             policy.recipients());

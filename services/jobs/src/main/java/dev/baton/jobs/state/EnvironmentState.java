@@ -128,11 +128,13 @@ final class EnvironmentState {
             rule,
             RuleState.Snapshot.createEmpty(nextMeasurementNumber.getAsLong(), List.of()),
             nowSecond);
-      } else if (current.pendingEdit() != null) {
-        current.recordDisabledRanges(rule, nowSecond);
-      } else if (current.rule().revision() != rule.revision()) {
-        current.recordDisabledRanges(rule, nowSecond);
+      } else if (current.pendingEdit() != null || current.rule().revision() != rule.revision()) {
         RuleMigration migration = new RuleMigration(current, rule, stateVersion, nowSecond);
+        current.recordDisabledRanges(rule, nowSecond);
+        current.recordMissedRevisions(migration.listMissedRevisions());
+        if (current.pendingEdit() != null) {
+          continue;
+        }
         if (migration.mustWait()) {
           current.postponeEdit(migration.getEditSecond(), nowSecond);
         } else {

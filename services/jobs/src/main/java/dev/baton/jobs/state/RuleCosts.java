@@ -58,7 +58,9 @@ public final class RuleCosts {
         rule.spec() instanceof SloSpec slo
             ? estimateWindowBytes(measurement, slo.periodSeconds(), 1)
             : 0;
-    long definitionBytes = 400L * (1 + rule.spec().listAlerts().size()) + Json.toBytes(rule).length;
+    long definitionBytes =
+        400L * (1 + rule.spec().listAlerts().size())
+            + Json.toBytes(rule.withoutPriorConditions()).length;
     // After a snapshot, each incident has its own copy of the rule's name and recipients.
     long copyCount = measurement.breakdowns().isEmpty() ? 1 : RuleEvaluator.MAX_FIRING_GROUP_COUNT;
     long keyBytes =

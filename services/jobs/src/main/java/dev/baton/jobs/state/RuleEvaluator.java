@@ -153,7 +153,10 @@ public final class RuleEvaluator {
             "a clock was wrong while the jobs were behind, so it neither fires nor resolves until the events of that time have left the window; shorten time_range to resume sooner";
         return;
       }
-      AlertPolicy policy = history.selectPolicy(second, currentPolicy);
+      AlertPolicy policy = history.findPolicy(second, rule.rule(), currentPolicy).orElse(null);
+      if (policy == null) {
+        return;
+      }
       PartialAggregate period =
           stateVersion == 1
               ? rule.sumPeriod(nowSecond)
@@ -195,7 +198,11 @@ public final class RuleEvaluator {
           || (history.misplacedSecond() != null && startSecond <= history.misplacedSecond())) {
         return;
       }
-      AlertPolicy policy = history.selectPolicy(firstEndSecond, currentPolicy);
+      AlertPolicy policy =
+          history.findPolicy(firstEndSecond, rule.rule(), currentPolicy).orElse(null);
+      if (policy == null) {
+        return;
+      }
       for (String key : sum.listKeys()) {
         if (!firingKeys.contains(key) && sum.isComplete(key) && sum.findValueProblem(key) == null) {
           policy

@@ -65,6 +65,12 @@ final class RuleMigration {
     return second <= nowSecond + PendingEdit.TOLERANCE_SECONDS ? second : nowSecond;
   }
 
+  List<MissedRevision> listMissedRevisions() {
+    return keepsHistory
+        ? MissedRevision.listBetween(current.rule(), next, getEditSecond())
+        : List.of();
+  }
+
   /** Returns whether evaluations were due at the edit, which the next revision cannot run. */
   boolean mustWait() {
     return keepsHistory
@@ -82,13 +88,23 @@ final class RuleMigration {
         || !current.isActive()
         || current.rule().spec().disabled()
         || current.alerts().isEmpty()) {
-      return OptionalLong.empty();
+      return findUnevaluableSecond();
     }
     long endSecond = keepsCounts ? Math.min(migrated.getEvaluatedSecond(), nowSecond) : nowSecond;
     return current.getDueSecondAfter(current.getEvaluatedSecond())
             < endSecond - PendingEdit.TOLERANCE_SECONDS
         ? OptionalLong.of(endSecond)
-        : OptionalLong.empty();
+        : findUnevaluableSecond();
+  }
+
+  /** Returns the end of the last missed revision whose evaluations the counts cannot answer. */
+  private OptionalLong findUnevaluableSecond() {
+    return listMissedRevisions().stream()
+        .filter(missed ->
+            missed.endSecond() - missed.startSecond() > PendingEdit.TOLERANCE_SECONDS
+                && missed.hasOtherAlerts(current.rule().spec().listConditionDigests()))
+        .mapToLong(MissedRevision::endSecond)
+        .max();
   }
 
   RuleState.Snapshot migrateState(LongSupplier nextMeasurementNumber) {

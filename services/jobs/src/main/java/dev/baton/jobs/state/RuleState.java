@@ -329,6 +329,22 @@ final class RuleState {
     alerts.forEach(alert -> alert.addDisabledRanges(ranges));
   }
 
+  /** Makes overdue evaluations respect the revisions between this one and the next. */
+  void recordMissedRevisions(List<MissedRevision> revisions) {
+    if (revisions.isEmpty()) {
+      return;
+    }
+    List<String> digests = rule.spec().listConditionDigests();
+    for (int index = 0; index < alerts.size(); index++) {
+      String digest = digests.get(index);
+      alerts
+          .get(index)
+          .replaceSubstitutions(
+              revisions.getFirst().startSecond(),
+              revisions.stream().map(missed -> missed.toSubstitution(digest)).toList());
+    }
+  }
+
   void activateIfCovered(Watermark covered, int stateVersion, long nowSecond) {
     if (!isActive() && covered.ruleSetVersion() >= measurementNumber) {
       activeSecond = nowSecond;
@@ -382,6 +398,7 @@ final class RuleState {
         alert.resolveIncident(transition.groupKey(), transition.second());
       } else {
         alert.openIncident(
+            rule,
             createSource(transition.alertIndex(), transition.groupKey()),
             transition.value(),
             transition.second());

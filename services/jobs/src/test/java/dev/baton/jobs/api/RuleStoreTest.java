@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,37 @@ class RuleStoreTest {
 
     assertThat(store.replaceRule(environment, rule, rule.spec(), false).revision())
         .isEqualTo(timeMs);
+  }
+
+  @Test
+  void priorConditionsRefuseNoEditOfAFullEnvironment() {
+    Environment environment = new Environment(1, "environment", List.of(0), List.of());
+    TriggerSpec trigger = createTrigger(0, FilterOperator.EQUAL);
+    IntFunction<TriggerSpec> createSpec =
+        threshold ->
+            new TriggerSpec(
+                "trigger",
+                "d".repeat(5_000),
+                trigger.query(),
+                new TriggerSpec.Threshold(FilterOperator.LESS, threshold),
+                60,
+                List.of(),
+                false);
+    while (isAccepted(() -> store.createRule(environment, "api", createSpec.apply(0), false))) {}
+    List<Rule> rules =
+        store.useRules(
+            environment,
+            all -> all.stream().filter(rule -> RuleStore.getGroupIndex(rule.id()) == 0).toList());
+    for (Rule rule : rules) {
+      Rule edited = rule;
+      for (int threshold = 1; threshold <= 9; threshold++) {
+        edited = store.replaceRule(environment, edited, createSpec.apply(threshold), false);
+      }
+      assertThat(edited.spec()).isEqualTo(createSpec.apply(9));
+    }
+
+    assertThat(store.findRule(environment, rules.getFirst().id()).orElseThrow().priorConditions())
+        .isNull();
   }
 
   private long countFilters(Environment environment) {

@@ -311,4 +311,95 @@ class DelayedEvaluationTest extends SingleRuleFixture {
 
     assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
   }
+
+  @Test
+  void everyThresholdOfAnOutageAppliesToItsOwnTime() {
+    putTrigger(formatCountTrigger(">", 5, 2));
+    cluster.waitUntilActive("rule");
+    stopNodes();
+    putTrigger(formatCountTrigger(">", 500, 2));
+    simulation.advanceTime(5_000);
+    sendTraffic(5);
+    simulation.advanceTime(20_000);
+    putTrigger(formatCountTrigger(">", 5, 2));
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).as("notifications of the time between the edits").isEmpty();
+  }
+
+  /** The last edit keeps the window, or waits for the overdue evaluations. */
+  @ParameterizedTest
+  @CsvSource({"false, 10", "false, 20", "true, 10"})
+  void thresholdBetweenTwoEditsFiresForItsOwnTime(boolean startsDisabled, int lastRangeSeconds) {
+    putTrigger(formatCountTrigger(">", 5_000, 10).replace("false", "" + startsDisabled));
+    simulation.advanceTime(30_000);
+    stopNodes();
+    for (int threshold : List.of(500, 2_000, 600)) {
+      putTrigger(formatCountTrigger(">", threshold, 10));
+      simulation.advanceTime(5_000);
+      cluster.sendEvents(0, 1_000, 200);
+      simulation.advanceTime(30_000);
+    }
+    putTrigger(formatCountTrigger(">", 5_000, lastRangeSeconds));
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED, FIRING, RESOLVED);
+    assertThat(cluster.received)
+        .extracting(sent -> sent.incident().condition())
+        .containsOnly("COUNT > 500 over 10 s", "COUNT > 600 over 10 s");
+    assertThat(listWarningCodes()).isEmpty();
+  }
+
+  /** The job nodes have no counts for another query, and the rule keeps only eight conditions. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "10, 9"})
+  void unknownConditionBetweenTwoEditsFiresNothingAndIsReported(
+      int rangeSeconds, int laterEditCount) {
+    String trigger = formatCountTrigger(">", 500, 10);
+    putTrigger(trigger);
+    simulation.advanceTime(30_000);
+    stopNodes();
+    putTrigger(formatCountTrigger(">", 5_000, rangeSeconds));
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(0, 1_000, 200);
+    simulation.advanceTime(30_000);
+    for (int index = 0; index < laterEditCount; index++) {
+      putTrigger(formatCountTrigger(">", index, 10));
+    }
+    putTrigger(trigger);
+    startNodes();
+    simulation.advanceTime(20_000);
+    assertThat(listNotifications()).isEmpty();
+    assertThat(listWarningCodes()).containsExactly("evaluations_skipped");
+
+    cluster.sendEvents(0, 1_000, 200);
+    simulation.advanceTime(5_000);
+    assertThat(listNotifications()).containsExactly(FIRING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900000, 0", "990000, 2"})
+  void burnAlertJudgesOnlyTheTimeOfItsOwnTarget(int targetPerMillion, int expectedCount) {
+    String slo = TestRules.formatSlo(1).replace("900000", "990000");
+    cluster.alignRevisionWithClock();
+    cluster.putRule("rule", SloSpec.class, slo);
+    cluster.waitUntilActive("rule");
+    cluster.sendEvents(0, 10_000, 200);
+    simulation.advanceTime(5_000);
+    stopNodes();
+    cluster.alignRevisionWithClock();
+    cluster.putRule(
+        "rule", SloSpec.class, TestRules.formatSlo(1, 5).replace("900000", "" + targetPerMillion));
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(0, 10, 500);
+    simulation.advanceTime(90_000);
+    cluster.alignRevisionWithClock();
+    cluster.putRule("rule", SloSpec.class, slo);
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).hasSize(expectedCount);
+  }
 }

@@ -1,7 +1,6 @@
 package dev.baton.jobs.node;
 
 import static dev.baton.jobs.node.TestRules.TARGET;
-import static dev.baton.jobs.node.TestRules.formatCountTrigger;
 import static dev.baton.jobs.node.TestRules.formatTrigger;
 import static dev.baton.jobs.state.Notification.Status.FIRING;
 import static dev.baton.jobs.state.Notification.Status.RESOLVED;
@@ -58,22 +57,5 @@ class KnownAlertIssuesTest extends SingleRuleFixture {
     assertThat(countNotifications(TARGET))
         .as("notifications of the repaired recipient")
         .isEqualTo(60 * LARGE_INCIDENT_GROUP_COUNT);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "rulefix-3", message = "notifications of the time between the edits")
-  void everyThresholdOfAnOutageAppliesToItsOwnTime() {
-    putTrigger(formatCountTrigger(">", 5, 2));
-    cluster.waitUntilActive("rule");
-    stopNodes();
-    putTrigger(formatCountTrigger(">", 500, 2));
-    simulation.advanceTime(5_000);
-    sendTraffic(5);
-    simulation.advanceTime(20_000);
-    putTrigger(formatCountTrigger(">", 5, 2));
-    startNodes();
-    simulation.advanceTime(20_000);
-
-    assertThat(listNotifications()).as("notifications of the time between the edits").isEmpty();
   }
 }
