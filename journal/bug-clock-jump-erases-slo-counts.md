@@ -11,6 +11,8 @@ meanwhile. Restarting all job nodes together accepts it at once. Neither half su
 and the majority misses a time source that all hosts share. A majority of job nodes was rejected, because a cluster may have only one.
 
 **No fix is possible** if most zones' clocks are ahead for over an hour, or while all job nodes restart: that looks exactly like elapsed time.
+Take a cluster that was switched off for two days, and one that is switched on at once with clocks two days ahead. Every node reads the same disks and clocks in both, yet the first must expire its counts and the second must not.
+Asking running controllers for their monotonic time would only narrow the case, and keeping the expired counts would need job time to go back, on which every window, horizon and incident ID relies.
 At first, one job node that restarted meanwhile accepted the jump too. A node that starts over a minute ahead of job time now watches for 3 s
 whether others tick, and then adopts their time. That delays the recovery from an outage of all job nodes by 3 s.
 

@@ -22,6 +22,9 @@ which used to resolve its alert for lack of a value, gives none either. **Cost:*
 | A window had 1,000 groups. | The limit applies to each bucket. A sum already parsed that many in the worst case. The limit of remembered groups, which was silent, is reported. | A bucket's further groups get no verdict, and the rule is `incomplete`. Exact groups need unbounded memory (`KnownAlertIssuesTest`). |
 | A percentile among trimmed magnitudes was wrong. | The bin to which trimmed weight moves records its page's distance from the center, so no format changes. Such a percentile gives no verdict. | The check is conservative beyond 63 powers of two. |
 
+No complete fix of the group limit is possible. Any group may meet the threshold with its next event, so an exact verdict needs a counter for each group, and a sender chooses how many there are. A sketch of the
+largest groups would fire falsely, and cannot answer a low threshold. Saving cannot refuse the trigger, because the groups appear later; a higher limit only moves the case. The trigger thus withholds those verdicts, and says so.
+
 Not built: advancing the horizon during a backlog. Wrong clocks make that unsafe, and counting would have to wait for evaluation.
 **Tests:** `DelayedEvaluationTest`, `IncompleteValueTest`.
 
@@ -67,7 +70,20 @@ No complete fix is possible, because Alertmanager cannot fence a sender and a de
 turn each longer outage of the job nodes into a false resolution. **Test:** `RecipientOutageTest`; the rest is in `KnownAlertIssuesTest`.
 
 **sdks-3**, found by a model testing stock SDKs, was the mirror image: a resolution that timed out arrived after the next `firing`, and removed that alert for 49 s. The wait now
-applies in both directions. **Cost:** such a `firing` is up to 50 s late. A label for each incident would need no wait, but would change the identity of every open alert at an upgrade.
+applies in both directions. **Cost:** such a `firing` is up to 50 s late.
+
+A `firing` request that arrived after the one repeat still fired the alert for an hour. After such a request has timed out, the resolution is now repeated every minute until the request's own `endsAt`.
+**Cost:** up to 60 more requests for such an alert. The sender keeps that only in memory.
+
+**Attempts to make a late request harmless,** replayed against Alertmanager 0.25.0. The finder's script, which holds a resolution for over a minute, still fails.
+
+| Attempt | Late resolution | Late `firing` |
+| --- | --- | --- |
+| Other times: the next incident starts later, overlaps, or starts with or before the late one; the resolution starts earlier or ends later | Removes the alert, 4 of 4 | Fires it, 3 of 3 |
+| A label for each incident | Harmless | Fires it |
+
+With equal labels, the request that arrives last always decides, and the API has no version or condition. The label would fix sdks-3, but not K22, and it causes a fault in plain use: a silence on an alert's
+labels no longer suppressed its next incident, so a flapping alert would page through it. That is worse than a minute's gap after a request is a minute late, so it was not adopted.
 
 ## operator-8: No resolution after the loss of the job state
 
