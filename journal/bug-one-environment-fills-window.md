@@ -12,6 +12,17 @@ A new writer attributes the older IDs in proportion to its samples. Our first dr
 
 **Test.** `WindowSharingTest`.
 
+## apps-5: a new writer charged the wrong environment
+
+A model testing stock clients restarted the writer after such a flood. A small environment then got 429 at 4% of the window, because its samples were multiplied by 16 to cover the flood's IDs.
+
+An environment is now charged no more of the earlier writers' IDs than it had events, and no more than its rate since the change of writer would have added in a window. So neither a new nor a steady sender is charged for another.
+Charging nobody, as the finder suggested, gives the flood 80% of the rest at each change of writer; after a rolling restart, the others would have under 1%.
+
+An environment with a long history that bursts to over 4% of the window just after the change is still taken for the flood's sender. It looks the same to a writer whose window stores no environments.
+
+**Tests.** `WindowSharingTest.newWriterChargesAnEnvironmentNoMoreIdsThanItHadEvents` and `newWriterChargesAnEnvironmentNoMoreIdsThanItsRateExplains`. `newWriterChargesABurstNoIdsOfAnotherEnvironment` is expected to fail.
+
 ## The other limits in that method
 
 Neither outlasts its cause, as the window did, and both have a limit per environment in front of them. We left them unchanged.

@@ -334,7 +334,7 @@ final class PartitionAgent {
             handoff,
             state,
             new SenderTable(),
-            new WindowShares(state, host.writers().limits().maxIdCountPerNode()));
+            new WindowShares(state, host.writers().limits()));
     phaseNumber++;
     evacuator.setWriter(writer);
     hasFoundWriter = true;

@@ -1,6 +1,7 @@
 package dev.baton.writer;
 
 import dev.baton.log.state.PartitionState;
+import dev.baton.log.write.WriterLimits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,13 +37,21 @@ final class WindowShares {
   private final RandomGenerator random;
   private final Queue<Sample> samples = new ArrayDeque<>();
   private final Map<Integer, Integer> sampleCounts = new HashMap<>();
+
+  /** By environment: its total of events at its first sample. */
+  private final Map<Integer, Long> earlierEventCounts = new HashMap<>();
+
+  private final long windowMs;
+  private final long startTimeMs;
   private long maxIdCount = Long.MAX_VALUE / MAX_RATIO_TO_FREE;
   private int refusedEnvironmentId;
   private long reportEndMs = Long.MIN_VALUE;
 
-  WindowShares(PartitionState state, long maxIdCountPerNode) {
+  WindowShares(PartitionState state, WriterLimits limits) {
     this.state = state;
-    this.batchesPerSample = Math.ceilDiv(maxIdCountPerNode, SAMPLE_COUNT_PER_NODE);
+    this.windowMs = limits.deduplicationWindowMs();
+    this.startTimeMs = state.stamp().logTimeMs();
+    this.batchesPerSample = Math.ceilDiv(limits.maxIdCountPerNode(), SAMPLE_COUNT_PER_NODE);
     this.random = new SplittableRandom(state.window().endIndex());
   }
 
@@ -61,14 +70,8 @@ final class WindowShares {
       sampleCounts.computeIfPresent(
           samples.remove().environmentId(), (_, count) -> count > 1 ? count - 1 : null);
     }
-    long idCount = state.window().idCount();
-    long idsPerSample =
-        Math.clamp(
-            idCount / Math.max(1, samples.size()),
-            batchesPerSample,
-            MAX_EXTRAPOLATION_FACTOR * batchesPerSample);
-    if (sampleCounts.getOrDefault(environmentId, 0) * idsPerSample
-        < MAX_RATIO_TO_FREE * (maxIdCount - idCount)) {
+    if (estimateIdCount(environmentId)
+        < MAX_RATIO_TO_FREE * (maxIdCount - state.window().idCount())) {
       return true;
     }
     refusedEnvironmentId = environmentId;
@@ -81,6 +84,8 @@ final class WindowShares {
     if (random.nextLong(batchesPerSample) == 0) {
       samples.add(new Sample(state.window().endIndex(), environmentId));
       sampleCounts.merge(environmentId, 1, Integer::sum);
+      earlierEventCounts.computeIfAbsent(
+          environmentId, id -> state.environments().getEntry(id).eventCount());
     }
   }
 
@@ -89,5 +94,21 @@ final class WindowShares {
     return state.stamp().logTimeMs() < reportEndMs
         ? Optional.of(refusedEnvironmentId)
         : Optional.empty();
+  }
+
+  /**
+   * Of the earlier writers' IDs, an environment is charged no more than its present rate explains,
+   * and no more than it had events.
+   */
+  private long estimateIdCount(int environmentId) {
+    long sampledIdCount = sampleCounts.getOrDefault(environmentId, 0) * batchesPerSample;
+    long elapsedMs = Math.max(1, state.stamp().logTimeMs() - startTimeMs);
+    double factor =
+        Math.min(
+            (double) state.window().idCount() / Math.max(1, samples.size() * batchesPerSample),
+            (double) windowMs / elapsedMs);
+    return Math.min(
+        (long) (sampledIdCount * Math.clamp(factor, 1, MAX_EXTRAPOLATION_FACTOR)),
+        sampledIdCount + earlierEventCounts.getOrDefault(environmentId, 0L));
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.ExpectedFailure;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.simulation.Simulation;
@@ -43,6 +44,39 @@ class WindowSharingTest {
   }
 
   @Test
+  void newWriterChargesAnEnvironmentNoMoreIdsThanItHadEvents() {
+    countAcks(1, 0);
+    cluster.ingestNames().forEach(cluster::startNode);
+    cluster.simulation().advanceTime(10_000);
+
+    assertThat(countAcks(2, 0)).as("acks of 10 free IDs").isEqualTo(8);
+  }
+
+  /** Environment 2 has had many events, but sends one batch in two minutes. */
+  @Test
+  void newWriterChargesAnEnvironmentNoMoreIdsThanItsRateExplains() {
+    appendLargeBatch(2);
+    countAcks(1, 0);
+    cluster.ingestNames().forEach(cluster::startNode);
+
+    for (int index = 1; index <= 5; index++) {
+      cluster.simulation().advanceTime(120_000);
+      assertThat(appendBatch(2, index)).as("ack for batch %d", index).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "apps-5", message = "acks of 9 free IDs")
+  void newWriterChargesABurstNoIdsOfAnotherEnvironment() {
+    appendLargeBatch(2);
+    countAcks(1, 0);
+    cluster.ingestNames().forEach(cluster::startNode);
+    cluster.simulation().advanceTime(10_000);
+
+    assertThat(countAcks(2, 1)).as("acks of 9 free IDs").isGreaterThanOrEqualTo(7);
+  }
+
+  @Test
   void environmentRegainsItsShareWhenItsIdsExpire() {
     assertThat(countAcks(1, 0)).isEqualTo(MAX_ID_COUNT * 4 / 5);
     assertThat(appendBatch(1, 0)).as("ack for a resend").isTrue();
@@ -56,6 +90,17 @@ class WindowSharingTest {
   void manyEnvironmentsDoNotExceedTheBudget() {
     assertThat(IntStream.range(1, 2 * MAX_ID_COUNT).filter(id -> appendBatch(id, 0)).count())
         .isEqualTo(MAX_ID_COUNT);
+  }
+
+  private void appendLargeBatch(int environmentId) {
+    cluster
+        .getNode("ingest-0")
+        .log()
+        .appendBatch(
+            0,
+            new Batch(new BatchId(environmentId, 0), environmentId, 1_000, new byte[10]),
+            10_000);
+    cluster.simulation().advanceTime(10_000);
   }
 
   private long countAcks(int environmentId, int firstIndex) {
