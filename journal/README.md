@@ -270,3 +270,4 @@ code of its time, so some names in it no longer exist.
 - [apps-3: MessagePack stored infinities as strings, and refused a batch for one timestamp](bug-message-pack-special-values.md)
 - [flakes-2: The saturation simulation measured its neighbors' bursts](bug-goodput-test-noise.md)
 - [flakes-3: A test of crash detection timed batches from long before the crash](bug-slow-writer-test-interval.md)
+- [apps-6: libhoney-java could not parse a refusal](bug-libhoney-java-cannot-parse-refusals.md)

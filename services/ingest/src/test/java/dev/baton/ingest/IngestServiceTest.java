@@ -47,6 +47,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The responses and refusals of the client port. */
 class IngestServiceTest extends IngestNodeFixture {
   @Test
+  void refusalHasNoCodeForTheStrictParserOfLibhoneyJava() throws Exception {
+    var refusal = postJson("/1/batch/a", "[", "User-Agent", "libhoney-java/1.6.0");
+
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(Json.MAPPER.readTree(refusal.body()).fieldNames())
+        .toIterable()
+        .containsExactly("error");
+    assertThat(Json.MAPPER.readTree(postJson("/1/batch/a", "[").body()).has("code")).isTrue();
+  }
+
+  @Test
   void acksWithThePositionAndUsesAllPartitions() {
     for (int i = 0; i < 60; i++) {
       HttpResponse<String> response =

@@ -14,6 +14,7 @@ import dev.baton.transport.http.HttpErrors;
 import dev.baton.transport.http.HttpResponse;
 import dev.baton.transport.http.RequestHead;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,11 @@ public enum EventsProtocol implements Protocol {
 
   @Override
   public HttpResponse createFailure(RequestHead head, BatonException error, int retryAfterSeconds) {
-    return HttpErrors.toJsonResponse(error);
+    // That client cannot parse a refusal with a further member, and then hides its status.
+    return readHeader(head, "user-agent").startsWith("libhoney-java/")
+        ? HttpResponse.ofJson(
+            HttpErrors.toStatus(error), Map.of("error", String.valueOf(error.getMessage())))
+        : HttpErrors.toJsonResponse(error);
   }
 
   @Override
