@@ -271,3 +271,4 @@ code of its time, so some names in it no longer exist.
 - [flakes-2: The saturation simulation measured its neighbors' bursts](bug-goodput-test-noise.md)
 - [flakes-3: A test of crash detection timed batches from long before the crash](bug-slow-writer-test-interval.md)
 - [apps-6: libhoney-java could not parse a refusal](bug-libhoney-java-cannot-parse-refusals.md)
+- [Tests that had never been seen to fail](review-of-reverted-fixes.md)

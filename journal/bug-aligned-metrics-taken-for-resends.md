@@ -20,3 +20,4 @@ resource without a process (connectors-9). It stays, under K12: the same bytes c
 
 One process sends an export, loses the reply and sends it again; or two processes send equal exports, and the first exits before its reply. Behind a collector or a load balancer, Baton gets the same bytes at the same times, and must count one in the first run and two in the second.
 Only the sender can tell them apart, with a key or an instance ID. Recognizing a resend after any delay would need every ID for ever.
+Waiting brings no further evidence. Refusing the second request is right in neither run: it loses the other process's export, or its retries end in the same choice. Refusing all anonymous requests would lock out stock SDKs.

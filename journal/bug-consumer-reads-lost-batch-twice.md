@@ -15,8 +15,12 @@ For the same reason, a skipped resend is not recorded; it used to replace the or
 
 Storing the resend in its former partition would also help another job node. But a writer does not know the IDs that only its lost predecessor had, so it would have to keep all new batches there for 16 minutes, and senders would disagree about the end of that time.
 
+The finder's script passes with the resize, and still fails if another dataset of the same request is deleted instead: the resend then has a new ID. Both IDs have the same sum of their words, but matching by that would also
+make rules skip the resend of a surviving batch whose dataset was deleted, which they must count. A reader cannot tell the two apart, because it does not know which of its batches were lost.
+
 **What remains.** A restarted consumer, or another job node, lacks the IDs. Each commit would have to store all IDs that no replica has flushed, about 20 MB five times a second at the fleet's rate.
 Or readers would wait for the replicas' flushes, which delays every alert by up to a minute and stops it with the replicas. We built neither.
 There is no third way: after a crash of all, the consumer's own storage is the only record that it processed the batch. So either that storage names the batch, or the consumer must not have got it before a replica stored it.
+A `TransactionalSink` stores one opaque checkpoint, whole, with each commit; appending only the new IDs would need a new method in every sink. The jobs store their state in the log that is lost. So a fix is possible, but only with a new interface or protocol, and we have not attempted one.
 
 **Tests.** `AbandonmentTest.consumerDoesNotGetTheResendOfALostBatchThatItHasRead`, `consumerThatRewindsBeforeALostBatchGetsItsResend`, `consumerGetsALostBatchOnceIfAnotherPartitionStoresItsResend` and `consumerThatReadsTheGapAndTheResendAgainStillSkipsIt`. The case with a restart is expected to fail.
