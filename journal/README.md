@@ -272,3 +272,4 @@ code of its time, so some names in it no longer exist.
 - [flakes-3: A test of crash detection timed batches from long before the crash](bug-slow-writer-test-interval.md)
 - [apps-6: libhoney-java could not parse a refusal](bug-libhoney-java-cannot-parse-refusals.md)
 - [Tests that had never been seen to fail](review-of-reverted-fixes.md)
+- [flakes-4: A test damaged a record that its bookie did not have yet](bug-third-bookie-lags-in-test.md)

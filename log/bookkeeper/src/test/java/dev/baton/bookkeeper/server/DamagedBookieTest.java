@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import dev.baton.bookkeeper.client.BookieConnections;
+import dev.baton.bookkeeper.client.EntryRange;
 import dev.baton.bookkeeper.metadata.LedgerRecord;
 import dev.baton.bookkeeper.storage.EntryStore;
 import dev.baton.bookkeeper.storage.FileDamage;
 import dev.baton.bookkeeper.storage.TestEntries;
+import dev.baton.common.Conditions;
 import dev.baton.common.FeatureGate;
 import dev.baton.log.segment.SegmentRecord;
 import dev.baton.log.segment.TestSegments;
@@ -114,7 +116,7 @@ class DamagedBookieTest extends BookieFaultFixture {
   @ValueSource(booleans = {false, true})
   void unreadableFileIsGivenUpOnceThePeersServeOrTheOperatorAcceptsIt(boolean isAccepted)
       throws Exception {
-    List<SegmentRecord> appended = appendRecords(20);
+    List<SegmentRecord> appended = appendToAllBookies(20);
     bookies.stopBookie(0);
     Files.delete(bookies.getDisk(0).resolve(INDEX));
     Path file = bookies.getDisk(0).resolve(JOURNAL);
@@ -138,7 +140,7 @@ class DamagedBookieTest extends BookieFaultFixture {
 
   @Test
   void twoBookiesRepairDifferentRecordsOfAnOpenSegment() throws Exception {
-    List<SegmentRecord> appended = appendRecords(20);
+    List<SegmentRecord> appended = appendToAllBookies(20);
     bookies.stopBookie(2);
     crashWithDamage(appended.get(5), appended.get(12));
 
@@ -234,7 +236,7 @@ class DamagedBookieTest extends BookieFaultFixture {
 
   @Test
   void repairsEachAuxiliaryFile() throws Exception {
-    List<SegmentRecord> appended = appendRecords(20);
+    List<SegmentRecord> appended = appendToAllBookies(20);
     awaitResult(appender.closeSegment());
     List<String> names =
         List.of(
@@ -310,6 +312,24 @@ class DamagedBookieTest extends BookieFaultFixture {
 
     awaitResult(otherStore.deleteSegment(id));
     bookies.waitUntilReady(0);
+  }
+
+  /** An ack needs only two bookies, but a test can damage a record only where it is stored. */
+  private List<SegmentRecord> appendToAllBookies(int count) {
+    List<SegmentRecord> appended = appendRecords(count);
+    BookieConnections connections = bookies.openConnections();
+    EntryRange range = new EntryRange(LedgerRecord.toLedgerId(id), 0, count, 1 << 20, false);
+    for (String bookie : List.of("blue-0", "blue-1", "blue-2")) {
+      Conditions.waitUntil(
+          bookie + " has every record",
+          TestBookies.TIMEOUT,
+          () ->
+              connections
+                  .readEntries(bookie, range)
+                  .handle((entries, failure) -> failure == null && entries.size() == count)
+                  .join());
+    }
+    return appended;
   }
 
   /** Crashes the first two bookies, damages one record on each, and starts all three. */
