@@ -117,6 +117,7 @@ code of its time, so some names in it no longer exist.
 - [apps-2: Filters missed doubles in arrays and objects from MessagePack and OTLP](bug-nested-double-spelling.md)
 - [manual-2: A controller that was cut off silenced Prometheus alerts](bug-cut-controller-silences-alerts.md)
 - [ledger-2: Writers behind an MTU black hole are not replaced](bug-mtu-black-hole.md)
+- [K39: The extraction of a large nested field can exceed its pool](bug-extraction-exceeds-pool.md)
 - [rulecheck-3: A filter on a metric's value changed what its other points meant](bug-filters-on-metric-values.md)
 - [K1: a rebooted log server took a peer's silence as proof](bug-rebooted-log-server-trusts-timeout.md)
 - [opsfix-3, K20, K21, K22, K57, operator-8: Alerts judged incomplete data, and dropped notifications silently](bug-open-limits-of-alerts.md)

@@ -8,5 +8,7 @@
 Adding `telemetry.sdk.language` instead would have split every running series at the upgrade. Moving the start time back by 1 ns would have counted every point of a bridge whose points all start at their own times.
 
 **What remains.** A Collector replaces the `User-Agent`. It then sends equal requests for a forwarded first export, which should count, and for a scraped total, which must not; so no rule is right for both.
+Counting every such point that lacks a scope of the Collector fails for a Prometheus receiver, which keeps its target's scope: the expected failure and `pointAtItsStartTimeCountsOnlyFromAnSdk` have equal points, and opposite right answers.
+Likewise, the totals 1,020 and 5 under one start time come from a restart, which adds 5, or from an older second writer, which adds an unknown part of 5. Only the sender can tell, with a new start time or a `service.instance.id`.
 
 **Tests.** `MetricAttributesTest.pointAtItsStartTimeSaysThatAnSdkSentIt` and `MetricHistoryTest.firstExportWithinOneClockTickCountsIfAnSdkSentIt`. The case without either field is expected to fail.

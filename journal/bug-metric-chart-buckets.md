@@ -13,3 +13,4 @@ If the common multiple is over four times the longest interval, as for 47 s and 
 **Open.** A slow series that has none of those 200 points is not noticed. Only a scan of all points finds every interval, and no request returns them. The latest 1,000 would only move the limit.
 
 **Tests.** `CustomerConsoleIT.drawsTheSumOfAMetricInWholeMinutes` and `bucketsOfAMetricHaveEquallyManyExports`. `bucketsOfAMetricSuitARareSeriesBehindManyNewerPoints` is expected to fail.
+The first two were seen to fail with the `query.js` from before both fixes.
