@@ -41,6 +41,7 @@ class GroupedAggregationTest {
   @Test
   void nullValueIsInTheNullGroupUnlikeItsText() {
     assertThat(readJsonAndTextKeys("null", true)).containsExactly("[null]", "[\"null\"]");
+    assertThat(readJsonAndTextKeys("null", false)).containsExactly("[null]", "[\"null\"]");
   }
 
   @Test
