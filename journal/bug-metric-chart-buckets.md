@@ -5,8 +5,11 @@
 **Cause.** A bucket was 1/60 of the range, 5 s by default, so it had one export of one series.
 
 **Fix.** For `SUM` and `RATE_SUM`, the first fix searched for one data point with the column, and then used buckets of whole minutes. That stayed wrong for intervals such as 45 s or 5 minutes.
-The console now measures the intervals of the series in the latest 200 points, follows the rarest of them up to a day back, and takes a common multiple (`export-interval.js`). Irregular series are ignored.
+The console now measures the intervals of the series in the latest 200 points, follows the rarest of them four ranges back, and takes a common multiple (`export-interval.js`). Irregular series are ignored.
 If the common multiple is over four times the longest interval, as for 47 s and a minute, it takes the longest, so that the chart keeps several buckets.
+
+**rulefinal-5,** a bug of that fix, found by a model that read it: two points of a sparse series, hours apart, counted as an interval. The chart was then one bucket, and an aligned dashboard panel summed hours under the label of 5 minutes.
+An interval now needs three equal gaps and must fit the range, and a panel with wide buckets is not aligned. The series `sparse` of the test covers the first two.
 
 **Cost.** Two searches every 30 s for each such chart, and one for the sum of another column.
 

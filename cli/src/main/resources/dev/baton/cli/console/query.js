@@ -1,6 +1,12 @@
 // A query as the address and the dashboards store it, and its requests.
 import { callApi, parseJson, parseShallowJson } from "./api.js";
-import { computeCommonInterval, groupBySeries, listAttributes } from "./export-interval.js";
+import {
+  computeCommonInterval,
+  groupBySeries,
+  listAttributes,
+  MIN_GAP_COUNT,
+  MINUTE_SECONDS,
+} from "./export-interval.js";
 import { describeFilters } from "./filter-text.js";
 import { formatDateTimeSeconds } from "./format.js";
 
@@ -18,8 +24,6 @@ export const RANGE_LABELS = {
 const BUCKET_COUNT = 60;
 const METRIC_SAMPLE_COUNT = 200;
 const SERIES_SAMPLE_COUNT = 10;
-/** As far as a query looks for a previous point. */
-const SERIES_LOOKBACK_SECONDS = 86400;
 /** Leaves room in the API's 100 for two more. */
 const MAX_SAMPLE_FILTER_COUNT = 98;
 const METRIC_CHECK_LIFETIME_MS = 30_000;
@@ -56,8 +60,10 @@ export async function loadAggregation(query, nowMs, signal, { alignsRange = fals
     limit: Math.min(query.group_limit + 1, MAX_LIMIT),
   };
   const path = `/1/query/${encodeURIComponent(query.dataset)}`;
+  // Aligning extends the range by up to a bucket, which must stay a small part of it.
+  const hasNarrowBuckets = granularity <= query.time_range / BUCKET_COUNT + MINUTE_SECONDS;
   const scope =
-    alignsRange && query.end_time === undefined
+    alignsRange && hasNarrowBuckets && query.end_time === undefined
       ? { filters: query.filters, time_range: query.time_range, align_range: true }
       : buildScope(query, nowMs);
   const answer = await callApi("POST", path, { ...scope, ...specification }, signal, parseAnswer);
@@ -132,10 +138,10 @@ async function loadExportInterval(query, nowMs, signal) {
     filters: listAttributes(point, query.column)
       .filter(([, value]) => typeof value === "string" || Number.isSafeInteger(value))
       .map(([column, value]) => ({ column, op: "=", value })),
-    time_range: query.time_range + SERIES_LOOKBACK_SECONDS,
+    time_range: query.time_range * (MIN_GAP_COUNT + 1),
     event_limit: SERIES_SAMPLE_COUNT,
   });
-  return computeCommonInterval([...seriesList, ...histories]);
+  return computeCommonInterval([...seriesList, ...histories], query.time_range);
 }
 
 /** Adds `sources` to each result, because a filter compares an array or object as its text. */

@@ -490,14 +490,18 @@ class CustomerConsoleIT {
   @Test
   void bucketsOfAMetricHaveEquallyManyExports() {
     sendGaugePoints("seconds45", "a", 45, 8);
-    sendGaugePoints("seconds300", "a", 300, 3);
+    sendGaugePoints("seconds300", "a", 300, 4);
     sendGaugePoints("seconds47", "a", 47, 8);
     sendGaugePoints("mixed", "a", 10, 30);
-    sendGaugePoints("mixed", "b", 300, 3);
+    sendGaugePoints("mixed", "b", 300, 4);
+    sendGaugePoints("sparse", "a", 10, 30);
+    sendGaugePoints("sparse", "b", 700, 2);
+    sendGaugePoints("sparse", "c", 10_800, 5);
 
     assertThat(
-            Stream.of("seconds45", "seconds300", "seconds47", "mixed").map(this::loadGranularity))
-        .containsExactly("180", "300", "94", "300");
+            Stream.of("seconds45", "seconds300", "seconds47", "mixed", "sparse")
+                .map(this::loadGranularity))
+        .containsExactly("180", "300", "94", "300", "60");
   }
 
   @Test
@@ -505,7 +509,7 @@ class CustomerConsoleIT {
   void bucketsOfAMetricSuitARareSeriesBehindManyNewerPoints() {
     Instant end = Instant.now();
     sendGaugePoints("memory", "fast", 1, 200, end);
-    sendGaugePoints("memory", "slow", 600, 3, end.minusSeconds(210));
+    sendGaugePoints("memory", "slow", 600, 4, end.minusSeconds(210));
 
     assertThat(loadGranularity("memory")).isEqualTo("600");
   }
