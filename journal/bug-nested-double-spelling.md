@@ -8,7 +8,13 @@
 
 **Cost.** Such a value has another text than before the upgrade, and so another group. That includes a metric's attribute, whose series then changes.
 
-**Open.** JSON senders' own spellings stay distinct, as do those of stored events. Respelling in `CanonicalJson` would cover both. It was designed but not built: `1e15` would grow to 18 bytes, so a scan could need
-four times the memory that it has reserved for a block, and one tenant could exhaust a node's heap. It would also break saved filters with a sender's spelling. A sound version needs the converted size in the block's header.
+**Open.** JSON senders' own spellings stay distinct (`1e-05` and `0.00001`, `1.0` and `1`), as do those of stored events.
+
+**A failed attempt** respelled numbers in `CanonicalJson`. The expected failure passed, but it caused two worse faults, and was reverted:
+
+- Filters with the sender's own text, which searches show, missed: `v = "[1.0]"` and `v = "[1e-05]"` matched no event. Respelling the operand would repair `=`, but not `contains` or `matches`, whose operands are no JSON.
+- A dictionary of `1e20` grew from 500 KB to 2.2 MB, outside the memory that a scan reserves, so one tenant could exhaust a node's heap.
+
+Respelling at ingest has the first fault too, and would turn a sender's `1.0` into an integer in exports. A sound version needs both texts in each filter, and the converted size in the block's header.
 
 **Tests.** `UnusualValuesTest.storesANestedDoubleWithoutANeedlessExponent`. `CompositeValuesTest.countsSpellingsOfANestedNumberAsOneValue` is expected to fail.
