@@ -10,10 +10,22 @@ are kept. The first limit, 64, lost most of a file in which a busy environment's
 
 Tests: `RepairLimitsTest.acceptedLossKeepsTheIntactBlocksOfTheOnlyCopy` and `replicasWithDifferentDamagedBlocksOfOneFileLoseNothing`. Both failed before.
 
+## A damaged list of environments
+
+That list is at the end of a file, so a truncation or one bad sector there lost every block. A second list beside it would share the sector. Each environment's index now follows a copy of its entry, which a scan finds.
+An earlier analysis rejected that, because tenants control the scanned bytes. The copy therefore starts with a hash of the cluster's random ID, which no tenant sees, and must name its own offset.
+Such a file keeps only the sequences of intact blocks, because an environment whose copy is lost may have had any other.
+
+It costs 58 bytes for each environment and file. All releases read by offset, so it needs no feature level.
+
+Tests: `RepairLimitsTest.acceptedLossKeepsTheBlocksOfAFileWithADamagedDirectory`, which was expected to fail, `acceptedLossKeepsTheEnvironmentsBeforeTheEndOfATruncatedFile`, and
+`BatchIdFilesTest.restoreKeepsTheBlocksOfABackupsFileThatHasLostItsEnd`.
+
 ## What remains
 
 - More than 1,024 ranges. Each is a permanent open file, and a gap in every answer. One file with holes would avoid the first, but filling a hole later would interleave two files, which neither scans nor merges can do.
-- A damaged list of environments. No block or index names its environment, so an existing file has no other evidence of whose events a block has, and a guess could show them to another tenant.
-  A second list beside the first would share its sector. A marker after each index would have to be found by a scan of bytes that tenants control. Neither was built.
+- A damaged list of environments in a file of an earlier release. No block or index names its environment there, and a guess could show events to another tenant.
+- A damaged list in a file that no manifest describes. Its label is found through that list, and nothing else has the file's arrival time, which retention needs.
+  `RepairLimitsTest.fileWithADamagedDirectoryAndNoManifestKeepsItsBlocks` is expected to fail.
 
-In both cases the file is kept, and the answers report the gap.
+In these cases the file is kept, and the answers report the gap.

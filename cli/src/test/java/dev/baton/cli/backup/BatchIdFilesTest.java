@@ -89,6 +89,25 @@ class BatchIdFilesTest {
   }
 
   @Test
+  void restoreKeepsTheBlocksOfABackupsFileThatHasLostItsEnd(@TempDir Path directory)
+      throws IOException {
+    Path backup = directory.resolve("backup");
+    writeReplica(backup);
+    Path file = backup.resolve("replicas/0/1.data");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 100));
+
+    long[] served =
+        fetchEndSequences(
+            directory,
+            true,
+            dataDirectory ->
+                ReplicaBackup.restorePartition(
+                    backup.resolve("replicas"), SETTINGS, 0, dataDirectory));
+
+    assertThat(served).isEqualTo(LongStream.rangeClosed(11, 40_000).toArray());
+  }
+
+  @Test
   void flushedIdsExpireByTheReadingTimeOfAllProcesses(@TempDir Path directory) {
     for (long sequence = 1; sequence <= 4; sequence++) {
       IdRun run = new IdRun(0, 0, new long[2], new long[] {sequence});

@@ -45,11 +45,7 @@ final class DataFile implements AutoCloseable {
   DataFile(ShardDirectory directory, FileInfo info) throws IOException {
     this.info = info;
     this.path = directory + "/" + info.name();
-    try {
-      this.input = directory.openFile(info.name());
-    } catch (NoSuchFileException e) {
-      throw new CorruptDataException(path + " is missing", e);
-    }
+    this.input = openInput(directory);
     try {
       long trailerOffset = info.sizeBytes() - Integer.BYTES;
       int length = ByteBuffer.wrap(readRange(trailerOffset, Integer.BYTES)).getInt();
@@ -60,6 +56,28 @@ final class DataFile implements AutoCloseable {
     } catch (RuntimeException e) {
       input.close();
       throw e;
+    }
+  }
+
+  /** Opens a file whose directory is damaged. It has no label, and may lack environments. */
+  DataFile(ShardDirectory directory, FileInfo info, EnvironmentMarkers markers) throws IOException {
+    this.info = info;
+    this.path = directory + "/" + info.name();
+    this.input = openInput(directory);
+    this.directoryOffset = 0;
+    try {
+      this.environments = markers.recoverDirectory(input, path);
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  private ShardDirectory.InputFile openInput(ShardDirectory directory) throws IOException {
+    try {
+      return directory.openFile(info.name());
+    } catch (NoSuchFileException e) {
+      throw new CorruptDataException(path + " is missing", e);
     }
   }
 

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes the content of a data file: environments by ascending ID, and their blocks in order. */
 final class DataFileWriter {
   private final PendingFile file;
+  private final EnvironmentMarkers markers;
   private final List<EnvironmentDirectory.Entry> environments = new ArrayList<>();
   private final List<IndexEntry> index = new ArrayList<>();
 
   DataFileWriter(PendingFile file) {
     this.file = file;
+    this.markers = file.createMarkers();
   }
 
   /**
@@ -80,10 +82,11 @@ final class DataFileWriter {
     environments.add(
         new EnvironmentDirectory.Entry(
             environmentId,
-            file.sizeBytes(),
+            file.sizeBytes() + EnvironmentMarkers.BYTES,
             indexBytes.length,
             index.stream().mapToLong(entry -> entry.header().minTimeNs()).min().orElseThrow(),
             index.stream().mapToLong(entry -> entry.header().maxTimeNs()).max().orElseThrow()));
+    file.appendBytes(markers.encodeMarker(environments.getLast()));
     file.appendBytes(indexBytes);
     index.clear();
   }

@@ -63,7 +63,7 @@ final class EnvironmentDirectory {
     return entry.indexOffset + entry.indexLength;
   }
 
-  private Entry getEntry(int index) {
+  Entry getEntry(int index) {
     ByteBuffer input = entries.slice(index * ENTRY_BYTES, ENTRY_BYTES);
     return new Entry(
         input.getInt(), input.getLong(), input.getInt(), input.getLong(), input.getLong());

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Stores the missing events that the intact blocks of a damaged file have. A file holds all events
  * of its range, so each range between the damaged blocks' events becomes one. Calls block.
  */
-final class FileSalvage {
+final class FileSalvage implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileSalvage.class);
 
   /** Each part is an open file and a gap in every answer, so only the largest are stored. */
@@ -34,15 +34,31 @@ final class FileSalvage {
   /** They contain all events of the damaged blocks, and those of other environments between. */
   private final List<SequenceRange> damagedRanges = new ArrayList<>();
 
-  private FileSalvage(DataFile file) {
-    this.file = file;
+  private FileSalvage(ShardLoader loader, FileInfo info) throws IOException {
+    file = openFile(loader, info);
   }
 
-  static void salvageFile(ShardFiles shard, FileInfo info) throws IOException {
-    try (DataFile file = new DataFile(shard.openDirectory(), info)) {
-      FileSalvage salvage = new FileSalvage(file);
+  private DataFile openFile(ShardLoader loader, FileInfo info) throws IOException {
+    try {
+      return new DataFile(loader.directory(), info);
+    } catch (CorruptDataException _) {
+      // An environment without a marker may have events anywhere.
+      damagedRanges.addAll(info.content().toSequences().ranges());
+      return new DataFile(
+          loader.directory(), info, new EnvironmentMarkers(loader.clusterId(), loader.partition()));
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** {@code info} is a file in the directory of {@code loader}. */
+  static void salvageFile(ShardFiles shard, ShardLoader loader, FileInfo info) throws IOException {
+    try (FileSalvage salvage = new FileSalvage(loader, info)) {
       SequenceSet missing = shard.getManifest().findMissingSequences();
-      for (SequenceRange range : salvage.selectParts(shard.createLoader(), missing)) {
+      for (SequenceRange range : salvage.selectParts(loader, missing)) {
         List<FileInfo> part = List.of(salvage.writePart(shard, range));
         shard.commitChange(part, manifest -> manifest.replaceFiles(List.of(), part));
       }
@@ -53,9 +69,8 @@ final class FileSalvage {
 
   /** Returns what {@link #salvageFile} stores if all events of the file are missing. */
   static SequenceSet findIntactSequences(ShardLoader loader, FileInfo info) throws IOException {
-    try (DataFile file = new DataFile(loader.directory(), info)) {
-      return new SequenceSet(
-          new FileSalvage(file).selectParts(loader, info.content().toSequences()));
+    try (FileSalvage salvage = new FileSalvage(loader, info)) {
+      return new SequenceSet(salvage.selectParts(loader, info.content().toSequences()));
     } catch (CorruptDataException | UnsupportedVersionException _) {
       return new SequenceSet(List.of());
     }

@@ -52,6 +52,10 @@ public final class PendingFile implements Closeable {
     sizeBytes += bytes.length;
   }
 
+  EnvironmentMarkers createMarkers() {
+    return new EnvironmentMarkers(clusterId, partition);
+  }
+
   FileLabel createLabel(FileInfo.Content content) {
     return new FileLabel(clusterId, partition, content, checksum());
   }

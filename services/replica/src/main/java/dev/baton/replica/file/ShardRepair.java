@@ -112,8 +112,9 @@ public record ShardRepair(ShardFiles shard) {
           target.appendBytes(file.readRange(target.sizeBytes(), length));
         }
         target.finishFile(info.content());
-      } catch (CorruptDataException e) {
-        LOG.warn("Cannot use the blocks of a damaged file: {}", e.getMessage());
+      } catch (CorruptDataException _) {
+        // Only the source's manifest describes a file that has lost its label.
+        FileSalvage.salvageFile(shard, source.createLoader(), info);
       }
     }
   }
@@ -142,7 +143,7 @@ public record ShardRepair(ShardFiles shard) {
   public void acceptGaps(SequenceSet sequences) throws IOException {
     for (FileInfo file : shard.unlistedFiles.listDescribedFiles()) {
       if (shard.recordsHistory() && !sequences.intersect(file.content().toSequences()).isEmpty()) {
-        FileSalvage.salvageFile(shard, file);
+        FileSalvage.salvageFile(shard, shard.createLoader(), file);
       }
     }
     shard.commitChange(

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Secrets;
 import dev.baton.common.UnavailableException;
+import dev.baton.log.SequenceRange;
 import dev.baton.metadata.registry.EnvironmentLimits;
 import dev.baton.replica.History;
 import dev.baton.replica.TestEvents;
 import dev.baton.replica.file.SimulatedDisk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -166,7 +168,6 @@ class RepairLimitsTest extends ReplicaScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "K11", message = "Expected size: 5 but was: 0")
   void acceptedLossKeepsTheBlocksOfAFileWithADamagedDirectory() {
     SimulatedQueryNode node = startPlacedNode(UNLIMITED);
     appendAndTrim();
@@ -179,6 +180,48 @@ class RepairLimitsTest extends ReplicaScenario {
           node.disk.writeFile(0, "1.data", bytes);
           requestLossAcceptance(node);
         });
+
+    assertThat(readEvents(node)).hasSize(5);
+  }
+
+  @Test
+  void acceptedLossKeepsTheEnvironmentsBeforeTheEndOfATruncatedFile() {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    TestEvents.appendEvents(log, 0, ENVIRONMENT - 1, 5);
+    TestEvents.appendRandomEvents(log, ENVIRONMENT, "orders", 1, 20_000);
+    simulation.advanceTime(20_000);
+    cluster.trimLog(0);
+
+    restartNode(
+        node,
+        () -> {
+          byte[] bytes = node.disk.readFile(0, "1.data");
+          node.disk.writeFile(0, "1.data", Arrays.copyOf(bytes, bytes.length / 2));
+          requestLossAcceptance(node);
+        });
+
+    assertThat(readEvents(node, 0, ENVIRONMENT - 1))
+        .isEqualTo(TestEvents.listLoggedEvents(log, 0, ENVIRONMENT - 1, Long.MAX_VALUE));
+    assertThat(readEvents(node)).isEmpty();
+    assertThat(readHistory(node, ENVIRONMENT))
+        .isEqualTo(new History(0, List.of(new SequenceRange(5, 6))));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K11", message = "Expected size: 5 but was: 0")
+  void fileWithADamagedDirectoryAndNoManifestKeepsItsBlocks() throws IOException {
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendAndTrim();
+    node.stopProcess();
+    node.disk = node.disk.copyDisk();
+    node.disk.openDirectory(0).deleteFile("manifest");
+
+    byte[] bytes = node.disk.readFile(0, "1.data");
+    bytes[bytes.length - 10] ^= 1;
+    node.disk.writeFile(0, "1.data", bytes);
+    requestLossAcceptance(node);
+    node.startProcess();
+    simulation.advanceTime(20_000);
 
     assertThat(readEvents(node)).hasSize(5);
   }
