@@ -9,11 +9,11 @@ This also covers a part of [K13](bug-batch-ids-end-with-process.md). Both were d
 **Fix.** It refuses while a lost writer or a replica does not answer. `--assume-stopped` ends that wait. The first version took a refused connection as proof of a stop, but a firewall sends the same; that lost acks without any mistake by the operator.
 
 A model testing the manual's procedures removed such a writer with `baton node remove`, which accepts a node that is cut off (manual-1). The command knew only registered nodes, so it proceeded, and 344 acked events were lost.
-It now also waits for an unregistered writer of an open segment, and accepts that name.
+It now also waits for an unregistered writer, and accepts that name. Our first fix knew only the writers of open segments; a model reviewing it saw that a former writer may retain the only copy of records (logcheck-1).
 
 **Cost.** If the node cannot be started, the operator needs that option.
 
-**Tests.** `AvoidableLossTest.refusesWhileAWriterOrAReplicaMayRunBehindACut` and `refusesWhileARemovedWriterMayRunBehindACut`.
+**Tests.** `AvoidableLossTest.refusesWhileAWriterOrAReplicaMayRunBehindACut`, `refusesWhileARemovedWriterMayRunBehindACut` and `refusesWhileARemovedFormerWriterMayRetainEvents`.
 
 ## What remains
 

@@ -6,7 +6,10 @@ import dev.baton.common.ConflictException;
 import dev.baton.common.InvalidInputException;
 import dev.baton.controller.cluster.ClusterSnapshot;
 import dev.baton.controller.cluster.NodeObservation;
+import dev.baton.log.route.Segment;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +28,13 @@ final class UnreachableNodes {
   private final List<String> absentNames;
 
   UnreachableNodes(ClusterSnapshot snapshot, List<String> stoppedNames) {
+    Set<String> writerNames =
+        snapshot.routes().values().stream()
+            .flatMap(route -> route.segments().stream())
+            .map(Segment::writer)
+            .collect(Collectors.toSet());
     for (String name : stoppedNames) {
-      if (name == null || !(snapshot.nodes().containsKey(name) || isWriter(name, snapshot))) {
+      if (name == null || !(snapshot.nodes().containsKey(name) || writerNames.contains(name))) {
         throw new InvalidInputException(
             "assume_stopped names \"" + name + "\", which is not a registered node");
       }
@@ -37,9 +45,7 @@ final class UnreachableNodes {
             .map(NodeObservation::name)
             .toList();
     Stream<String> removedWriters =
-        snapshot.routes().values().stream()
-            .flatMap(route -> route.listWritersFrom(route.currentSegment()).stream())
-            .distinct()
+        writerNames.stream()
             .filter(name -> !snapshot.nodes().containsKey(name) && !stoppedNames.contains(name));
     silentNames =
         Stream.concat(
@@ -48,12 +54,6 @@ final class UnreachableNodes {
                 removedWriters)
             .sorted()
             .toList();
-  }
-
-  private static boolean isWriter(String nodeName, ClusterSnapshot snapshot) {
-    return snapshot.routes().values().stream()
-        .flatMap(route -> route.segments().stream())
-        .anyMatch(segment -> segment.writer().equals(nodeName));
   }
 
   /** Throws if one of them is a lost writer, or a replica that may have lost events. */

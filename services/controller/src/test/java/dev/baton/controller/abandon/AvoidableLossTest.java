@@ -230,6 +230,25 @@ class AvoidableLossTest {
   }
 
   @Test
+  void refusesWhileARemovedFormerWriterMayRetainEvents() {
+    cluster.evacuatePartition(0, "green");
+    Segment first = getFirstSegment();
+    cluster.putEntry(
+        Tables.ROUTES,
+        0,
+        cluster
+            .getEntry(Tables.ROUTES, 0)
+            .withSegment(new Segment(FIRST_ID, "blue", "removed-writer", first.state(), null)));
+    cluster.failLogCluster("blue");
+
+    assertThatThrownBy(() -> abandonBlue(true))
+        .hasMessageEndingWith("--assume-stopped removed-writer");
+
+    abandonBlue(true, "removed-writer");
+    assertThat(getFirstSegment().isAbandoned()).isTrue();
+  }
+
+  @Test
   void commitOfAReplicaThatIsGivenUpKeepsNoBatchId() {
     ConsumerProgress progress =
         new ConsumerProgress(
