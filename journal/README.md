@@ -274,3 +274,4 @@ code of its time, so some names in it no longer exist.
 - [apps-6: libhoney-java could not parse a refusal](bug-libhoney-java-cannot-parse-refusals.md)
 - [Tests that had never been seen to fail](review-of-reverted-fixes.md)
 - [flakes-4: A test damaged a record that its bookie did not have yet](bug-third-bookie-lags-in-test.md)
+- [ledger-3, ledger-4: a bookie whose disk hung counted as healthy](bug-hung-bookie-disk.md)

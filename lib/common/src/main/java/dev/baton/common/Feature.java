@@ -113,6 +113,8 @@ public enum Feature {
   IN_PLACE_COPIES(4),
   /** A BookKeeper server reports the confirmed records that no server has. */
   LOST_RECORD_REPORTS(4),
+  /** A BookKeeper server reports a write of its journal that does not finish. */
+  DISK_STALL_REPORTS(4),
   /** Replicas tell writers how far they have flushed, and flush when a writer's memory fills. */
   FLUSH_PROGRESS(4),
   /** Replicas record their gaps, and writers store a resent batch of one as a replacement. */

@@ -209,14 +209,7 @@ public final class LedgerStore implements SegmentStore {
 
   @Override
   public CompletableFuture<Availability> probeServers(long timeoutMs) {
-    return Availability.fromProbes(
-        connections.listServers().stream()
-            .map(server ->
-                new Availability.ServerProbe(
-                    server.zone(),
-                    connections.readStatus(server.name()).thenApply(BookieStatus::writable)))
-            .toList(),
-        timeoutMs);
+    return BookieProbes.probeServers(connections.listServers(), connections::readStatus, timeoutMs);
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param staleDisk the bookie started on an empty or old disk, and has not caught up yet
  * @param incompleteLedgerCount ledgers of which this bookie still lacks confirmed entries
  * @param lostEntries absent if there is none, and below feature level 4
+ * @param stalled true while a write of the journal is overdue; otherwise absent, as always below
+ *     feature level 4
  */
 public record BookieStatus(
     String name,
@@ -20,7 +22,8 @@ public record BookieStatus(
     boolean writable,
     boolean staleDisk,
     int incompleteLedgerCount,
-    @Nullable List<LostEntry> lostEntries) {
+    @Nullable List<LostEntry> lostEntries,
+    @Nullable Boolean stalled) {
   public static final long LEDGER_ID = 1;
 
   /** Keeps the status small, because every client polls it. */
@@ -32,6 +35,10 @@ public record BookieStatus(
     public String toString() {
       return "offset %d of segment %s".formatted(offset, segment);
     }
+  }
+
+  public boolean acceptsAppendsNow() {
+    return writable && stalled == null;
   }
 
   public List<LostEntry> listLostEntries() {

@@ -156,6 +156,9 @@ public final class BookieSupervisor implements Service {
       case Stopped stopped -> List.of(stopped.reason());
       case Running _ when !diskSpace.isWritable() ->
           List.of("the disk is full, so the log server refuses appends");
+      case Running running when running.bookie().isDiskHung() ->
+          List.of(
+              "the disk does not finish a write, so the log server confirms no appends; repair or replace it");
       case Running running ->
           running.bookie().hasCaughtUp() ? List.of() : List.of(describeCatchUp());
     };

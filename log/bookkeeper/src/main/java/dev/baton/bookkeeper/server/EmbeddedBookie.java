@@ -44,6 +44,11 @@ final class EmbeddedBookie implements Service {
   private static final long STOP_TIMEOUT_MS = 500;
   private static final long TASK_INTERVAL_MS = 1_000;
 
+  /** Leaves time for an evacuation within the 5 s bound. */
+  private static final long STALLED_WRITE_MS = 2_000;
+
+  private static final long HUNG_WRITE_MS = 10_000;
+
   private interface Task {
     void run() throws IOException;
   }
@@ -166,6 +171,9 @@ final class EmbeddedBookie implements Service {
   BookieStatus getStatus() {
     List<BookieStatus.LostEntry> lostEntries =
         repairer.listLostEntries().stream().limit(BookieStatus.MAX_LOST_ENTRY_COUNT).toList();
+    boolean isStalled =
+        storage.measureWriteMs() >= STALLED_WRITE_MS
+            && features.isEnabled(Feature.DISK_STALL_REPORTS);
     return new BookieStatus(
         name,
         diskSpace.getFreeBytes(),
@@ -174,7 +182,13 @@ final class EmbeddedBookie implements Service {
         repairer.getIncompleteLedgerCount(),
         lostEntries.isEmpty() || !features.isEnabled(Feature.LOST_RECORD_REPORTS)
             ? null
-            : lostEntries);
+            : lostEntries,
+        isStalled ? true : null);
+  }
+
+  /** Returns whether a write has run for so long that an operator must know. Non-blocking. */
+  boolean isDiskHung() {
+    return storage.measureWriteMs() >= HUNG_WRITE_MS;
   }
 
   /**

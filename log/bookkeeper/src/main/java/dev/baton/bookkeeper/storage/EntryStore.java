@@ -191,6 +191,11 @@ public final class EntryStore implements Service {
                 .findFirst());
   }
 
+  /** Returns for how long the journal's present write has run, or 0. Non-blocking. */
+  public long measureWriteMs() {
+    return journal.measureWriteMs();
+  }
+
   @Override
   public synchronized void close() {
     journal.close();

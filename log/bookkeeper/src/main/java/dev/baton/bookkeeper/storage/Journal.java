@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.common.FatalErrors;
 import dev.baton.common.Service;
+import dev.baton.common.ThreadEventLoop;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,6 +37,9 @@ final class Journal implements Service {
   private volatile long syncedEnd;
   private volatile @Nullable IOException failure;
   private boolean isClosed;
+
+  /** When the write in progress began, or {@link Long#MAX_VALUE} between writes. */
+  private volatile long writeStartMs = Long.MAX_VALUE;
 
   /** Starts the journal at the beginning of the file {@code fileNumber}, which must not exist. */
   Journal(Path directory, long fileNumber, int bufferBytes, JournalInventory inventory) {
@@ -107,6 +111,12 @@ final class Journal implements Service {
     return fileNumber * JournalFormat.FILE_BYTES + position < syncedEnd;
   }
 
+  /** Returns for how long the present write and its fsync have run, or 0. Non-blocking. */
+  long measureWriteMs() {
+    long nowMs = ThreadEventLoop.readMonotonicMs();
+    return nowMs - Math.min(nowMs, writeStartMs);
+  }
+
   Optional<String> findFailure() {
     return Optional.ofNullable(failure).map(IOException::getMessage);
   }
@@ -141,8 +151,10 @@ final class Journal implements Service {
           nextSync = new CompletableFuture<>();
           isSyncRequested = false;
         }
+        writeStartMs = ThreadEventLoop.readMonotonicMs();
         output.writeRange(buffer, syncedEnd, groupEnd);
         inventory.recordSynced(entryCounts);
+        writeStartMs = Long.MAX_VALUE;
         syncedEnd = groupEnd;
         group.complete(null);
       }

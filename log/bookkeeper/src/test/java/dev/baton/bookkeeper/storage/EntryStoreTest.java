@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.bookkeeper.client.StoredEntry;
+import dev.baton.common.Conditions;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.StoredFormat;
 import dev.baton.common.UnavailableException;
 import dev.baton.common.UnsupportedVersionException;
+import dev.baton.engine.AckedPositions;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +71,43 @@ class EntryStoreTest {
   @AfterEach
   void closeStore() {
     store.close();
+  }
+
+  @Test
+  void writeThatHangsHasAGrowingDuration() throws Exception {
+    AtomicReference<CompletableFuture<Void>> barrier =
+        new AtomicReference<>(CompletableFuture.allOf());
+    store.close();
+    store =
+        new EntryStore(
+            getJournalDirectory(),
+            EntryStore.MIN_BUFFER_BYTES,
+            () -> featureLevel,
+            losses::add,
+            new AckedPositions() {
+              @Override
+              public void verifyPosition(int index, long storedPosition) {}
+
+              @Override
+              public void recordPosition(int index, long position) {
+                barrier.get().join();
+              }
+            });
+    barrier.set(new CompletableFuture<>());
+
+    CompletableFuture<Void> write = addEntry(LEDGER_ID, 0, 10);
+    try {
+      Conditions.waitUntil(
+          "the write has run for 20 ms",
+          Duration.ofSeconds(60),
+          () -> store.measureWriteMs() >= 20);
+      assertThat(write).isNotDone();
+    } finally {
+      barrier.get().complete(null);
+    }
+
+    write.join();
+    assertThat(store.measureWriteMs()).isZero();
   }
 
   @Test
