@@ -3,6 +3,7 @@ package dev.baton.controller.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.Endpoint;
+import dev.baton.common.ExpectedFailure;
 import dev.baton.common.Versioned;
 import dev.baton.metadata.InMemoryMetadataStore;
 import dev.baton.metadata.MetadataStore;
@@ -53,6 +54,19 @@ class UpgradeTest {
 
     metadata.updateEntry(Tables.CONSUMERS, "user:archive", Optional::orElseThrow);
     assertThat(upgrade.raiseLevel()).isEqualTo(new UpgradeStatus(1, 4, List.of("user:archive")));
+  }
+
+  /** A bookie of 0.1.0 does not exit, and registers without a report of its level. */
+  @Test
+  @ExpectedFailure(bug = "manual-5", message = "outdated nodes after the finalization")
+  void outdatedNodeThatStartsAfterTheFinalizationIsNamed() {
+    assertThat(upgrade.raiseLevel().featureLevel()).isEqualTo(4);
+
+    registerNode("blue-1");
+
+    assertThat(upgrade.readStatus().blockedBy())
+        .as("outdated nodes after the finalization")
+        .containsExactly("blue-1");
   }
 
   private Versioned<NodeInfo> registerNode(String name) {
