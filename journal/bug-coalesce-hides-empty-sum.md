@@ -6,4 +6,6 @@
 
 **Fix.** The zeros depend only on the group. A group that never had a sum is remembered only if zeros give it the same value; otherwise its second evaluation would contradict its first.
 
-**Test.** `SilenceTest.formulaFiresWhenOneOfItsSumsStops`, and `groupThatNeverHadASumKeepsTheDefaultOfItsFormula` for the second rule.
+**rulefinal-1**, found by a model reading that fix: such a group could still fire on the default. A firing group counts as having had a sum, so it resolved at the next evaluation, and so on for ever. It now fires only if zeros give it the same value.
+
+**Test.** `SilenceTest.formulaFiresWhenOneOfItsSumsStops`, and `groupThatNeverHadASumFiresNeitherOnTheDefaultNorOnZero` for the second rule.

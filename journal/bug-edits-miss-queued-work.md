@@ -16,6 +16,8 @@ Of several edits during one outage, the jobs get only the last. Storing every re
 A rule now stores its last eight conditions as a threshold and a digest of the rest. An overdue evaluation uses the threshold of its time if the digest is that of the running definition.
 Otherwise the counts cannot answer it, so it gives no verdict, and the rule has `evaluations_skipped`.
 
+**rulefinal-4**, found by a model reading that fix: if the running revision was disabled, an edit of the window waited for no evaluation, and so lost the alerts of an enabled revision in between. It now waits.
+
 **Cost.** About 100 bytes of metadata for each condition, outside the environment's limit. A group that would exceed its 100 KiB forgets those of its least recently edited rules, so that no edit is refused
 for them; an outage that spans that and two edits of such a rule has the old behavior. **Tests:** `DelayedEvaluationTest`, `RuleStoreTest`.
 

@@ -48,11 +48,14 @@ beyond 32 MiB, and it exempted both from the promise. The promise has its releas
 The same cause had two more effects. One notification that had failed for an hour ended every wait of the environment, so a catch-up dropped those of healthy recipients. And a rule
 whose only recipient was down stopped waiting after an hour, although the wait delayed nobody.
 
-**Fix.** `OutboxUsage` records the progress of each rule's recipients. A rule with a working recipient waits only for working ones, a rule without one waits for up to 6 days, and a
+**Fix.** `OutboxUsage` records the progress of each URL. A rule with a working recipient waits only for working ones, a rule without one waits for up to 6 days, and a
 full outbox drops those of failing recipients first. The finder's suggestion, not to wait while any recipient has no backlog, was rejected: in a catch-up it drops the notifications of the slower of two healthy recipients.
 
 The first version passed its tests, but not the finder's case. A trace showed two more causes. Each drop made the next notification of a dead recipient a first attempt, so the dead ones kept over half of the environment's
 requests; they now have the priority and share of retries. And working recipients were limited to 6 MiB, to keep the failing ones' backlog; that now applies only to the backlog of another rule.
+
+A model reading the fix found two faults of it, which the simulation confirmed. **rulefinal-2:** progress was recorded for each rule and URL, so a slow webhook of many rules looked dead in most of them, and lost notifications.
+**rulefinal-3:** a URL that had failed once got no request while others had backlogs, so it could not show its recovery. Its first request now has the full share.
 
 **Cost.** A failing recipient beside a working one loses notifications from 32 MiB, and no longer only after an hour. The working one may wait for the first minute of the failure, and a slow one delays the others for as long as it lags.
 A rule whose recipients all fail shows an old state, with a `problem`, while it waits. A dead recipient is tried every 30 s until it is removed.

@@ -137,8 +137,12 @@ final class DeliveryQueue {
    * of {@code freeCount}.
    */
   boolean tryAcquireRequest(Delivery delivery, int freeCount) {
+    // A failing target's first request has the full share, or it could never show its recovery.
     int availableCount =
-        delivery.isRepeat() || isLikelyToFail(delivery) ? freeCount / REPEAT_DIVISOR : freeCount;
+        delivery.isRepeat()
+                || (isLikelyToFail(delivery) && requestCounts.containsKey(delivery.getTarget()))
+            ? freeCount / REPEAT_DIVISOR
+            : freeCount;
     if (!busyChannels.isEmpty()
         && (busyChannels.size() * ENVIRONMENT_DIVISOR >= availableCount
             || requestCounts.getOrDefault(delivery.getTarget(), 0) >= MAX_REQUESTS_PER_TARGET

@@ -38,7 +38,8 @@ final class TriggerCondition implements AlertPolicy.Condition {
     }
     @Nullable Number[] operands = readOperands(window, groupKey, hadValue);
     return computeValue(index -> operands[index])
-        .filter(value -> isViolation(compareWithThreshold(value)));
+        .filter(value -> isViolation(compareWithThreshold(value)))
+        .filter(_ -> hadValue || hasValue(window, groupKey));
   }
 
   @Override

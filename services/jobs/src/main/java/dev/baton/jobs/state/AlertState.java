@@ -284,13 +284,10 @@ final class AlertState {
   }
 
   void openIncident(Rule rule, Incident.Source source, Number value, long second) {
-    Incident incident =
-        new Incident(
-            source,
-            history.findPolicy(second, rule, policy).orElse(policy).description(),
-            value,
-            second,
-            policy.recipients());
+    AlertPolicy applied = history.findPolicy(second, rule, policy).orElse(policy);
+    // A disabled revision fires only for a missed one, and its own policy has no recipients.
+    List<Recipient> recipients = (rule.spec().disabled() ? applied : policy).recipients();
+    Incident incident = new Incident(source, applied.description(), value, second, recipients);
     if (incidentsByGroupKey.putIfAbsent(source.getGroupKey(), incident) == null) {
       outbox.addNotifications(Notification.createAll(incident, Notification.Status.FIRING, second));
     }

@@ -40,7 +40,8 @@ public final class JobState {
    *
    * @param lossTimeMs when the state last continued after lost records, or restarted empty
    * @param lostGroups the groups that fired then, for the rules whose counts have yet to start
-   * @param deliverySeconds by rule and recipient, when its backlog of notifications last advanced
+   * @param deliverySeconds by environment and target, when its backlog of notifications last
+   *     advanced
    */
   public record Snapshot(
       Watermark horizon,
@@ -230,7 +231,7 @@ public final class JobState {
         : Optional.of(
             rule.getStatus(
                 getCoveredHorizon(environmentId),
-                rules.awaitsDeliveries(rule),
+                rules.awaitsDeliveries(rule, getNowSecond()),
                 version,
                 getNowSecond()));
   }
@@ -252,7 +253,7 @@ public final class JobState {
         List<RuleEvaluator> evaluators =
             getEnvironment(id)
                 .createEvaluators(
-                    rules::awaitsDeliveries,
+                    rule -> rules.awaitsDeliveries(rule, getNowSecond()),
                     version,
                     getCoveredHorizon(id).timeMs() / 1000,
                     getNowSecond());

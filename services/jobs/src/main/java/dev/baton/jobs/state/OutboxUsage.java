@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,13 +29,10 @@ final class OutboxUsage {
 
   private static final int FAILURE_SECONDS = 60;
 
-  /** Ends the wait of a large rule before its overdue evaluations expire. */
-  private static final int LARGE_RULE_TIMEOUT_SECONDS = AlertState.MAX_BACKLOG_SECONDS - 86_400;
-
   /** A small rule waits because of other rules, and its recipients may fail only in one channel. */
   private static final int SMALL_RULE_TIMEOUT_SECONDS = 3_600;
 
-  /** The notifications of one rule for one target. */
+  /** The notifications of all rules for one target. */
   private static final class RecipientQueue {
     final String key;
     final NavigableSet<Long> numbers = new TreeSet<>();
@@ -61,6 +57,8 @@ final class OutboxUsage {
     }
   }
 
+  private record RuleTarget(String ruleId, String target) {}
+
   private final Map<String, RecipientQueue> queuesByKey = new HashMap<>();
   private final NavigableSet<RecipientQueue> dropOrder =
       new TreeSet<>(
@@ -72,6 +70,7 @@ final class OutboxUsage {
           Comparator.comparingLong((RecipientQueue queue) -> queue.progressSecond)
               .thenComparing(queue -> queue.key));
   private final Map<String, Long> byteCountsByRuleId = new HashMap<>();
+  private final Map<RuleTarget, Long> byteCountsByRuleTarget = new HashMap<>();
   private int largeRuleCount;
   private long byteCount;
   private long workingBytes;
@@ -118,7 +117,7 @@ final class OutboxUsage {
     setProgressSecond(getQueue(notification), nowSecond);
   }
 
-  /** {@code action} gets a key of each rule and target, and its time of the last progress. */
+  /** {@code action} gets a key of each target, and its time of the last progress. */
   void forEachProgressSecond(BiConsumer<String, Long> action) {
     queuesByKey.forEach((key, queue) -> action.accept(key, queue.progressSecond));
   }
@@ -151,15 +150,20 @@ final class OutboxUsage {
    */
   boolean isFullFor(String environment, String ruleId, List<Recipient> recipients, long nowSecond) {
     List<String> targets = recipients.stream().map(Recipient::target).distinct().toList();
-    List<RecipientQueue> queues =
-        targets.stream()
-            .map(target -> queuesByKey.get(formatKey(environment, ruleId, target)))
-            .filter(Objects::nonNull)
-            .toList();
+    int failingCount = 0;
+    long lastProgressSecond = 0;
+    long ruleWorkingBytes = 0;
+    for (String target : targets) {
+      RecipientQueue queue = queuesByKey.get(formatKey(environment, target));
+      if (queue != null && queue.isFailing) {
+        failingCount++;
+        lastProgressSecond = Math.max(lastProgressSecond, queue.progressSecond);
+      } else {
+        ruleWorkingBytes += byteCountsByRuleTarget.getOrDefault(new RuleTarget(ruleId, target), 0L);
+      }
+    }
     long ruleBytes = byteCountsByRuleId.getOrDefault(ruleId, 0L);
-    if (queues.stream().filter(queue -> queue.isFailing).count() < targets.size()) {
-      long ruleWorkingBytes =
-          queues.stream().mapToLong(queue -> queue.isFailing ? 0 : queue.byteCount).sum();
+    if (failingCount < targets.size()) {
       // A rule displaces the backlog of its own failing recipients, but not that of another rule.
       long maxWorkingBytes =
           ruleBytes - ruleWorkingBytes >= LARGE_RULE_BYTES
@@ -167,10 +171,9 @@ final class OutboxUsage {
               : CRITICAL_ENVIRONMENT_BYTES - FULL_ENVIRONMENT_BYTES;
       return workingBytes >= maxWorkingBytes && exceedsShare(ruleWorkingBytes);
     }
-    int timeoutSeconds =
-        ruleBytes >= LARGE_RULE_BYTES ? LARGE_RULE_TIMEOUT_SECONDS : SMALL_RULE_TIMEOUT_SECONDS;
     return exceedsShare(ruleBytes)
-        && queues.stream().anyMatch(queue -> nowSecond - queue.progressSecond < timeoutSeconds);
+        && (ruleBytes >= LARGE_RULE_BYTES
+            || nowSecond - lastProgressSecond < SMALL_RULE_TIMEOUT_SECONDS);
   }
 
   boolean isFull() {
@@ -217,6 +220,9 @@ final class OutboxUsage {
     String ruleId = notification.incident().source().ruleId();
     long ruleBytes = byteCountsByRuleId.merge(ruleId, addedBytes, Long::sum);
     byteCountsByRuleId.remove(ruleId, 0L);
+    RuleTarget key = new RuleTarget(ruleId, notification.recipient().target());
+    byteCountsByRuleTarget.merge(key, addedBytes, Long::sum);
+    byteCountsByRuleTarget.remove(key, 0L);
     largeRuleCount +=
         Boolean.compare(ruleBytes >= LARGE_RULE_BYTES, ruleBytes - addedBytes >= LARGE_RULE_BYTES);
     byteCount += addedBytes;
@@ -227,11 +233,11 @@ final class OutboxUsage {
   }
 
   private static String formatKey(Notification notification) {
-    Incident.Source source = notification.incident().source();
-    return formatKey(source.environment(), source.ruleId(), notification.recipient().target());
+    return formatKey(
+        notification.incident().source().environment(), notification.recipient().target());
   }
 
-  private static String formatKey(String environment, String ruleId, String target) {
-    return environment + " " + ruleId + " " + target;
+  private static String formatKey(String environment, String target) {
+    return environment + " " + target;
   }
 }

@@ -75,7 +75,7 @@ final class RuleMigration {
   boolean mustWait() {
     return keepsHistory
         && current.getDueSecond() <= getEditSecond()
-        && !current.rule().spec().disabled()
+        && wasEnabled()
         && (!keepsCounts
             || current.alerts().stream().anyMatch(alert -> alert.history().isFull())
             || next.spec().disabled()
@@ -84,10 +84,7 @@ final class RuleMigration {
 
   /** Returns the end of the overdue evaluations that neither revision runs, if there are any. */
   OptionalLong findSkippedSecond(RuleState migrated) {
-    if (!keepsHistory
-        || !current.isActive()
-        || current.rule().spec().disabled()
-        || current.alerts().isEmpty()) {
+    if (!keepsHistory || !current.isActive() || !wasEnabled() || current.alerts().isEmpty()) {
       return findUnevaluableSecond();
     }
     long endSecond = keepsCounts ? Math.min(migrated.getEvaluatedSecond(), nowSecond) : nowSecond;
@@ -95,6 +92,10 @@ final class RuleMigration {
             < endSecond - PendingEdit.TOLERANCE_SECONDS
         ? OptionalLong.of(endSecond)
         : findUnevaluableSecond();
+  }
+
+  private boolean wasEnabled() {
+    return !current.rule().spec().disabled() || !listMissedRevisions().isEmpty();
   }
 
   /** Returns the end of the last missed revision whose evaluations the counts cannot answer. */

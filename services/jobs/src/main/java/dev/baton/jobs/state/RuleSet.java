@@ -40,6 +40,9 @@ public final class RuleSet {
   /** Exceeds the delay after which a resolution is repeated. */
   private static final int RECENT_DELETION_SECONDS = 600;
 
+  /** Ends a wait for deliveries before the overdue evaluations expire. */
+  private static final int MAX_DELIVERY_WAIT_SECONDS = AlertState.MAX_BACKLOG_SECONDS - 86_400;
+
   private final Map<Integer, EnvironmentState> environments = new LinkedHashMap<>();
   private final Map<String, EnvironmentState> environmentsByName = new HashMap<>();
   private final RuleIndex index = new RuleIndex();
@@ -180,9 +183,10 @@ public final class RuleSet {
    * Returns whether the evaluations of {@code rule} wait for space in the outbox. A window that
    * overflows would skip them, so the wait ends before that.
    */
-  boolean awaitsDeliveries(RuleState rule) {
+  boolean awaitsDeliveries(RuleState rule, long nowSecond) {
     return stateVersion >= 4
         && outbox.isFullFor(rule.environmentName(), rule.rule())
+        && rule.getDueSecond() > nowSecond - MAX_DELIVERY_WAIT_SECONDS
         && rule.alerts().stream().noneMatch(alert -> alert.window().isNearlyFull());
   }
 
@@ -366,7 +370,7 @@ public final class RuleSet {
           nowSecond,
           _ ->
               rule.applyEvaluation(
-                  evaluation, () -> awaitsDeliveries(rule), stateVersion, nowSecond));
+                  evaluation, () -> awaitsDeliveries(rule, nowSecond), stateVersion, nowSecond));
     }
   }
 

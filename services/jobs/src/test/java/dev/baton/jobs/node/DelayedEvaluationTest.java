@@ -402,4 +402,23 @@ class DelayedEvaluationTest extends SingleRuleFixture {
 
     assertThat(listNotifications()).hasSize(expectedCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({"false, 20", "true, 10"})
+  void timeInWhichATriggerWasEnabledFiresWhicheverEditFollows(
+      boolean isDisabled, int rangeSeconds) {
+    String trigger = formatCountTrigger(">", 500, 10);
+    putTrigger(trigger.replace("false", "true"));
+    simulation.advanceTime(30_000);
+    stopNodes();
+    putTrigger(trigger);
+    simulation.advanceTime(5_000);
+    cluster.sendEvents(0, 1_000, 200);
+    simulation.advanceTime(30_000);
+    putTrigger(formatCountTrigger(">", 500, rangeSeconds).replace("false", "" + isDisabled));
+    startNodes();
+    simulation.advanceTime(20_000);
+
+    assertThat(listNotifications()).containsExactly(FIRING, RESOLVED);
+  }
 }

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,65 @@ class RecipientOutageTest extends SingleRuleFixture {
     simulation.advanceTime(10_000);
 
     assertThat(countNotifications(targets[19])).isEqualTo(202);
+  }
+
+  @Test
+  void slowRecipientOfManyRulesLosesNothing() {
+    cluster.recipientReply =
+        sent ->
+            CompletableFuture.runAsync(
+                () -> {},
+                task ->
+                    simulation.schedule(
+                        sent.recipient().target().equals(TARGET) ? 3_500 : 0, task));
+    String trigger =
+        formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0)
+            .replace("\"trigger\"", "\"" + "n".repeat(5_000) + "\"")
+            .replace(formatRecipients(TARGET), formatRecipients(TARGET, HEALTHY_TARGET));
+    for (int index = 0; index < 20; index++) {
+      cluster.putRule("rule-" + index, TriggerSpec.class, trigger);
+    }
+    cluster.waitUntilActive("rule-19");
+    for (int index = 0; index < 3; index++) {
+      sendTraffic(1, IntStream.range(0, 40).mapToObj(Request::ofStatus).toList());
+      simulation.advanceTime(30_000);
+    }
+    simulation.advanceTime(1_200_000);
+
+    assertThat(countNotifications(TARGET)).isEqualTo(20 * 3 * 40 * 2);
+  }
+
+  @Test
+  void recipientThatFailedOnceIsTriedDuringTheBacklogsOfOthers() {
+    String[] slowTargets =
+        IntStream.range(0, 3).mapToObj(index -> "http://slow-" + index).toArray(String[]::new);
+    String trigger = formatTrigger("\"time_range\": 1, \"breakdowns\": [\"status\"]", ">", 0);
+    cluster.putRule(
+        "other",
+        TriggerSpec.class,
+        trigger.replace(formatRecipients(TARGET), formatRecipients(slowTargets)));
+    putTrigger(trigger);
+    cluster.waitUntilActive("rule");
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    cluster.recipientReply =
+        sent -> {
+          if (!sent.recipient().target().equals(TARGET)) {
+            return CompletableFuture.runAsync(() -> {}, task -> simulation.schedule(3_500, task));
+          }
+          return hasFailed.get()
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(new UnavailableException("status 503"));
+        };
+    sendTraffic(1, IntStream.range(0, 100).mapToObj(Request::ofStatus).toList());
+    simulation.advanceTime(5_000);
+    hasFailed.set(true);
+    cluster.received.clear();
+    sendTraffic(1, List.of(Request.ofStatus(1_000)));
+    simulation.advanceTime(5_000);
+
+    assertThat(cluster.received)
+        .filteredOn(sent -> sent.recipient().target().equals(TARGET))
+        .anyMatch(sent -> sent.incident().source().group().key().equals("[1000]"));
   }
 
   @Test

@@ -177,15 +177,16 @@ class SilenceTest extends SingleRuleFixture {
     assertThat(readStatus().detail().problem()).isNull();
   }
 
-  @Test
-  void groupThatNeverHadASumKeepsTheDefaultOfItsFormula() {
+  @ParameterizedTest
+  @ValueSource(strings = {"<", ">"})
+  void groupThatNeverHadASumFiresNeitherOnTheDefaultNorOnZero(String operator) {
     putTrigger(
         formatTrigger(
             """
             "time_range": 2, "breakdowns": ["status"], "formulas": [{"name": "f", "expression": "COALESCE($a, 5)"}],
             "calculations": [{"op": "SUM", "column": "absent", "name": "a"}]\
             """,
-            "<",
+            operator,
             3));
     sendTraffic(20);
     simulation.advanceTime(10_000);
