@@ -238,6 +238,7 @@ code of its time, so some names in it no longer exist.
 - [datafix-1, audit-1: the resend of a batch in a gap was acked and not stored](bug-resend-of-damaged-batch-is-dropped.md)
 - [datafix-6: batches that were resent into a gap counted twice once the lost files returned](bug-returning-files-count-resends-twice.md)
 - [manual-3: after a restore, resends of batches in the backup were stored twice](bug-backup-lacks-batch-ids.md)
+- [manual-4: during an upgrade from 0.1.0, a filter on a dotted path counted only some partitions](bug-mixed-releases-derive-some-fields.md)
 - [No host installed the backup of a partition whose nodes were both lost](bug-restore-skips-partition-of-lost-nodes.md)
 - [admin-1, admin-4: a restore dropped a query node that was added later, and a size limit erased the history](bug-restore-ignores-added-node.md)
 - [senders-4: Rules differed from the manual at boundaries](bug-rule-boundary-cases.md)

@@ -12,6 +12,7 @@ import dev.baton.common.Conditions;
 import dev.baton.common.ErrorCode;
 import dev.baton.common.FeatureGate;
 import dev.baton.common.InvalidInputException;
+import dev.baton.common.Json;
 import dev.baton.common.UnavailableException;
 import dev.baton.log.SequenceRange;
 import dev.baton.replica.History;
@@ -335,6 +336,36 @@ final class QueryServiceTest {
     cluster.featureLevel = FeatureGate.INITIAL_LEVEL;
     assertThatThrownBy(() -> cluster.runQuery("api", spec))
         .hasMessageContaining("needs feature level 2");
+  }
+
+  /** A replica of release 0.1.0 would count none of its events. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'filters': [{'column': 'nested.a', 'op': '=', 'value': 2}]}",
+        "{'calculations': [{'op': 'SUM', 'column': 'nested.a'}]}",
+        "{'breakdowns': ['nested.a']}",
+        "{'breakdowns': ['severity']}"
+      })
+  void derivedFieldNeedsFeatureLevelTwo(String spec) {
+    cluster.featureLevel = FeatureGate.INITIAL_LEVEL;
+    Map<String, Object> fields =
+        Map.of(
+            "nested",
+            Json.MAPPER.createObjectNode().put("a", 2),
+            "nested.b",
+            3L,
+            "severity_text",
+            "ERROR");
+    cluster.appendEvents(1, ENVIRONMENT, List.of(createEvent("api", 60, fields)));
+
+    assertThatThrownBy(() -> cluster.runQuery("api", spec))
+        .hasMessageContaining("needs feature level 2");
+    assertThat(countEvents("{'filters': [{'column': 'nested.b', 'op': 'exists'}]}")).isOne();
+    assertThat(countEvents("{'filters': [{'column': 'nested.c', 'op': 'exists'}]}")).isZero();
+
+    cluster.featureLevel = FeatureGate.SUPPORTED_LEVEL;
+    assertThat(cluster.runQuery("api", spec).required("results")).hasSize(1);
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import dev.baton.query.collector.ScanPlan;
 import dev.baton.query.execution.ScanWorker.ShardBlock;
 import dev.baton.query.limits.QueryScheduler;
 import dev.baton.query.limits.TaskMemory;
+import dev.baton.query.protocol.ShardOperation;
 import dev.baton.query.protocol.ShardReply;
 import dev.baton.query.protocol.ShardRequest;
 import dev.baton.query.refresh.Refresh;
@@ -234,8 +235,16 @@ final class ShardScan {
             partition,
             () ->
                 blocks.hasNext()
-                    ? Optional.of(new ShardBlock(partition, blocks.next()))
+                    ? Optional.of(new ShardBlock(partition, applyFeatures(blocks.next())))
                     : Optional.empty());
+  }
+
+  /** A list of fields from some partitions is merely shorter. */
+  private StoredBlock applyFeatures(StoredBlock block) {
+    return features.isEnabled(Feature.EXTENDED_QUERIES)
+            || request.operation() instanceof ShardOperation.FieldListing
+        ? block
+        : new UnderivedBlock(block);
   }
 
   private void releaseResources(@Nullable Throwable failure) {
