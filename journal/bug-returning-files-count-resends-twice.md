@@ -9,11 +9,23 @@ A writer stored the resend as a replacement, and nothing recorded which sequence
 
 ## Fix
 
-Before a writer stores a replacement, or tells a lookup that the batch is lost, it adds the first copy's sequences to `replaced` in the partition's `replica-gaps` entry. That commit succeeds only while the
+Before a writer stores a replacement, it adds the first copy's sequences to `replaced` in the partition's `replica-gaps` entry. That commit succeeds only while the
 same entry lists them as `lost`. Queries omit `lost` and `replaced` from the files and report them as gaps, so a replica that has just filled a gap shows it only once its cache has the version that ends `lost`,
-which has every resend. Nothing is erased, and the record applies to any disk, peer or backup. `restore --discard-log` keeps it. A lookup now carries the batch's event count, which gives the range.
+which has every resend. Nothing is erased, and the record applies to any disk, peer or backup. `restore --discard-log` keeps it. If the resend went to another partition or has another ID, the sender repeats its lookup with the batch's event count before it acks, and that records the range.
 
 If the writer crashes between the record and the append, the batch still counts as lost, so its next resend is stored.
+
+## storecheck-1 and storecheck-2: the first fix hid batches that had no other copy
+
+A model reviewing it saw two losses. If `restore --discard-log`, `abandon` or a second accepted loss took the resend, the first copy stayed hidden. And the first lookup already recorded the range, although the new owner could still refuse the resend.
+
+Each entry now has the partition's next sequence at the time of its record, and the replicas remove the entry once that sequence is lost. The sender's lookup records only after the append.
+
+## What remains
+
+The record and the append are two commits in two systems, so one order loses and the other duplicates. A writer that crashes between them, and a client that then gives up, leave the first copy a reported gap
+(`GapPublisherTest.firstCopyCountsIfItsResendWasNeverStored`, expected to fail). On the sender's path the same failure counts the batch twice. Adjacent batches share an entry, and a resend in another partition is judged by this one's gaps,
+so a later loss can also show first copies whose resends have survived. Only the range in the resend's own log record, read by the first copy's replicas, would be exact.
 
 ## Rejected
 
@@ -23,10 +35,10 @@ If the writer crashes between the record and the append, the batch still counts 
 
 ## Cost
 
-A resend into a gap waits for one commit, which concurrent ones share. It gets 429 without a controller quorum, and beyond 4,096 separate ranges in a partition. Returned events appear only once the controllers have recorded that.
-A row group with omitted events is encoded anew for each query. The batch has moved to its resend: if that is refused and never repeated, or is lost in its turn, the first copy stays a reported gap.
+A resend into a gap waits for one commit, which concurrent ones share. It gets 429 without a controller quorum, and beyond 2,048 separate ranges in a partition. Returned events appear only once the controllers have recorded that.
+A row group with omitted events is encoded anew for each query.
 A resend whose ID no writer knows any more is a new batch, as in K12 and K13.
 
 ## Tests
 
-`GapPublisherTest.returningFilesAddNoBatchThatWasResent`, `ReplacementTest` and `RestoreTest.discardingTheLogKeepsOnlyTheGapsThatWereResent`.
+`GapPublisherTest.returningFilesAddNoBatchThatWasResent` and `firstCopyCountsAgainIfItsResendIsLost`, `ReplacementTest` and `RestoreTest.discardingTheLogKeepsOnlyTheGapsThatWereResent`.

@@ -50,7 +50,7 @@ public final class ScriptedLog implements FencedLog {
     assertThat(appends)
         .map(Append::batch)
         .filteredOn(batch -> batch.id().equals(id))
-        .allMatch(batch -> batch.eventCount() == eventCount);
+        .allMatch(batch -> eventCount == 0 || batch.eventCount() == eventCount);
     // As a simplification, all partitions share one sequence, in which each append counts once.
     return CompletableFuture.completedFuture(
         IntStream.range(0, appends.size())

@@ -180,7 +180,7 @@ public final class TestCluster implements RpcClient {
   }
 
   /** Does what a writer does before it stores the resend of {@code batch}. */
-  public void recordReplacedBatch(int partition, SequenceRange batch) {
+  public void recordReplacedBatch(int partition, ReplicaGaps.Replacement batch) {
     metadata
         .updateEntry(
             Tables.REPLICA_GAPS,

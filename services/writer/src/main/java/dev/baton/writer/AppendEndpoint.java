@@ -115,7 +115,7 @@ final class AppendEndpoint {
     Batch batch = isLost ? request.batch().markReplacement() : request.batch();
     PartitionWriter writer = writing.writer();
     if (request.condition().isLookup()) {
-      if (isLost && isReplacementUnrecorded(writing, request)) {
+      if (isLost && batch.eventCount() > 0 && isReplacementUnrecorded(writing, request)) {
         return recordReplacement(writing, request);
       }
       return writer
@@ -164,10 +164,13 @@ final class AppendEndpoint {
   private CompletableFuture<AppendReply> recordReplacement(
       PartitionAgent.Writing writing, AppendRequest request) {
     long endSequence = writing.state().window().findEndSequence(request.batch().id());
-    SequenceRange firstCopy =
-        new SequenceRange(endSequence - request.batch().eventCount(), endSequence);
+    long nextSequence = writing.state().checkpoint().sequence();
+    ReplicaGaps.Replacement replacement =
+        new ReplicaGaps.Replacement(
+            new SequenceRange(endSequence - request.batch().eventCount(), endSequence),
+            new SequenceRange(nextSequence, nextSequence + 1));
     return (host.metadata().isConnected()
-            ? replacements.recordBatch(request.partition(), firstCopy)
+            ? replacements.recordBatch(request.partition(), replacement)
             : CompletableFuture.allOf())
         .thenCompose(_ ->
             isReplacementUnrecorded(writing, request)

@@ -1,6 +1,5 @@
 package dev.baton.writer;
 
-import dev.baton.log.SequenceRange;
 import dev.baton.metadata.Table;
 import dev.baton.metadata.registry.ReplicaGaps;
 import dev.baton.metadata.registry.Tables;
@@ -17,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * that arrive meanwhile share the next one. Confined to the host's loop.
  */
 final class ReplacementRecorder {
-  private record Commit(List<SequenceRange> batches, CompletableFuture<Void> finished) {
+  private record Commit(List<ReplicaGaps.Replacement> batches, CompletableFuture<Void> finished) {
     Commit() {
       this(new ArrayList<>(), new CompletableFuture<>());
     }
@@ -38,7 +37,7 @@ final class ReplacementRecorder {
    * Completes on the loop after one attempt, and never fails. The cached table has the result of a
    * successful one.
    */
-  CompletableFuture<Void> recordBatch(int partition, SequenceRange batch) {
+  CompletableFuture<Void> recordBatch(int partition, ReplicaGaps.Replacement batch) {
     boolean isRunning = nextCommits.containsKey(partition);
     Commit commit = nextCommits.computeIfAbsent(partition, _ -> new Commit());
     commit.batches().add(batch);
@@ -75,9 +74,9 @@ final class ReplacementRecorder {
             });
   }
 
-  private static ReplicaGaps addBatches(ReplicaGaps gaps, List<SequenceRange> batches) {
+  private static ReplicaGaps addBatches(ReplicaGaps gaps, List<ReplicaGaps.Replacement> batches) {
     ReplicaGaps result = gaps;
-    for (SequenceRange batch : batches) {
+    for (ReplicaGaps.Replacement batch : batches) {
       result = result.addReplacedBatch(batch);
     }
     return result;

@@ -36,8 +36,9 @@ public interface FencedLog {
       int partition, Batch batch, long mapVersion, long timeoutMs);
 
   /**
-   * Durably raises the fence to {@code mapVersion}, and then looks for the batch {@code id}, which
-   * has {@code eventCount} events. If it is lost, the caller is expected to store it again.
+   * Durably raises the fence to {@code mapVersion}, and then looks for the batch {@code id}. A
+   * positive {@code eventCount} states that the caller has stored that many events of a lost batch
+   * again, so that queries must omit this partition's copy.
    */
   CompletableFuture<Lookup> findBatch(
       int partition,

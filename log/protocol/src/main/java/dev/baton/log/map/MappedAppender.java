@@ -6,9 +6,9 @@ import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
 import java.util.Optional;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -28,6 +28,8 @@ public final class MappedAppender {
 
   /** A stored batch, and the {@link FencedLog.Lookup#endSequence} in its partition. */
   public record StoredBatch(Ack ack, long endSequence) {}
+
+  private record LostBatch(int partition, int environmentId, BatchId id, int eventCount) {}
 
   private final FencedLog log;
   private final EventLoop loop;
@@ -61,8 +63,10 @@ public final class MappedAppender {
       Function<Attempt, CompletableFuture<Ack>> operation) {
     PartitionMap map = maps.apply(staleVersion);
     if (map.version() > staleVersion) {
+      Attempt attempt = new Attempt(map, deadlineMs);
       return operation
-          .apply(new Attempt(map, deadlineMs))
+          .apply(attempt)
+          .thenCompose(attempt::reportReplacements)
           .exceptionallyCompose(failure ->
               Futures.unwrapCause(failure) instanceof StaleMapException
                   ? runAbove(map.version(), maps, deadlineMs, operation)
@@ -82,7 +86,7 @@ public final class MappedAppender {
     private final long deadlineMs;
 
     /** The batches that a lookup has reported as lost, and that consumers have read already. */
-    private final Set<BatchId> lostIds = ConcurrentHashMap.newKeySet();
+    private final Queue<LostBatch> lostBatches = new ConcurrentLinkedQueue<>();
 
     private Attempt(PartitionMap map, long deadlineMs) {
       this.map = map;
@@ -106,7 +110,7 @@ public final class MappedAppender {
 
     /** Returns whether a lookup has found {@code id} in a gap of the replicas. */
     public boolean isBatchLost(BatchId id) {
-      return lostIds.contains(id);
+      return lostBatches.stream().anyMatch(lost -> lost.id().equals(id));
     }
 
     /** Looks for the batch {@code id} in every partition that may have it. */
@@ -131,15 +135,10 @@ public final class MappedAppender {
     private CompletableFuture<Optional<StoredBatch>> findIn(
         int partition, int environmentId, BatchId id, int eventCount) {
       return log.findBatch(
-              partition,
-              environmentId,
-              id,
-              eventCount,
-              map.version(),
-              deadlineMs - loop.monotonicMs())
+              partition, environmentId, id, 0, map.version(), deadlineMs - loop.monotonicMs())
           .thenApply(lookup -> {
             if (lookup.isLost()) {
-              lostIds.add(id);
+              lostBatches.add(new LostBatch(partition, environmentId, id, eventCount));
             }
             return Optional.ofNullable(lookup.position())
                 .map(position ->
@@ -147,11 +146,30 @@ public final class MappedAppender {
           });
     }
 
+    /** This follows the append, so that a refused resend hides no first copy. */
+    private CompletableFuture<Ack> reportReplacements(Ack ack) {
+      if (lostBatches.isEmpty()) {
+        return CompletableFuture.completedFuture(ack);
+      }
+      return Futures.collectAll(
+              lostBatches.stream()
+                  .map(lost ->
+                      log.findBatch(
+                          lost.partition(),
+                          lost.environmentId(),
+                          lost.id(),
+                          lost.eventCount(),
+                          map.version(),
+                          deadlineMs - loop.monotonicMs()))
+                  .toList())
+          .thenApply(_ -> ack);
+    }
+
     private CompletableFuture<Ack> appendToOwner(Batch batch) {
       int owner = map.selectOwner(batch.id());
       return log.appendBatch(
               owner,
-              lostIds.contains(batch.id()) ? batch.markReplacement() : batch,
+              isBatchLost(batch.id()) ? batch.markReplacement() : batch,
               map.version(),
               deadlineMs - loop.monotonicMs())
           .thenApply(position -> new Ack(owner, position));

@@ -99,7 +99,7 @@ public final class LogRestart {
           route.partition() < settings.partitionCount() ? epoch * SEQUENCES_PER_EPOCH : 0;
       starts.put(route.partition(), new Checkpoint(new Position(epoch, 0), sequence, 0));
     }
-    // A first copy stays omitted, because a replica or the backup has its resend.
+    // A first copy stays omitted until the replicas find its resend in a gap.
     Map<String, ReplicaGaps> gaps = new TreeMap<>(image.readTable(Tables.REPLICA_GAPS));
     gaps.replaceAll(
         (_, entry) -> new ReplicaGaps(List.of(), List.of(), List.of(), entry.replaced()));

@@ -185,7 +185,8 @@ class RestoreTest {
 
   @Test
   void discardingTheLogKeepsOnlyTheGapsThatWereResent() {
-    List<SequenceRange> resent = List.of(new SequenceRange(5, 10));
+    List<ReplicaGaps.Replacement> resent =
+        List.of(new ReplicaGaps.Replacement(new SequenceRange(5, 10), new SequenceRange(30, 31)));
     ReplicaGaps gaps =
         new ReplicaGaps(
             List.of(new SequenceRange(0, 20)),

@@ -108,7 +108,7 @@ final class GapPublisher {
     ReplicaGaps gaps = table.getValue(partition).orElse(ReplicaGaps.NONE);
     return gaps.equals(ReplicaGaps.NONE)
         ? NO_SEQUENCES
-        : new SequenceSet(gaps.lost()).union(new SequenceSet(gaps.replaced()));
+        : new SequenceSet(gaps.lost()).union(new SequenceSet(gaps.listFirstCopies()));
   }
 
   private CompletableFuture<Map.Entry<String, Inventory>> fetchInventory(
@@ -147,7 +147,9 @@ final class GapPublisher {
         undecided.ranges(),
         undecided.isEmpty() ? List.of() : names,
         recorded.replaced().stream()
-            .filter(range -> range.endSequence() > manifest.firstSequence())
+            .filter(each -> each.firstCopies().endSequence() > manifest.firstSequence())
+            // A duplicate is better than a loss of both copies.
+            .filter(each -> lost.intersect(new SequenceSet(List.of(each.resends()))).isEmpty())
             .toList());
   }
 }

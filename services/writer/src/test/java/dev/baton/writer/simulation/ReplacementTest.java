@@ -2,6 +2,8 @@ package dev.baton.writer.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
@@ -58,7 +60,7 @@ class ReplacementTest {
     assertThat(readBatches(0))
         .map(LoggedBatch::isDuplicate)
         .containsExactly(false, false, false, true);
-    assertThat(getGaps().replaced()).isEqualTo(SECOND_BATCH);
+    assertThat(getGaps().listFirstCopies()).isEqualTo(SECOND_BATCH);
   }
 
   @Test
@@ -122,7 +124,7 @@ class ReplacementTest {
 
     assertThat(readBatches(0)).hasSize(3);
     assertThat(readBatches(1)).map(LoggedBatch::isDuplicate).containsExactly(true);
-    assertThat(getGaps().replaced()).isEqualTo(SECOND_BATCH);
+    assertThat(getGaps().listFirstCopies()).isEqualTo(SECOND_BATCH);
   }
 
   @Test
@@ -138,7 +140,8 @@ class ReplacementTest {
 
     acks.forEach(ack -> assertThat(ack).isCompleted());
     assertThat(readBatches(0)).hasSize(6);
-    assertThat(getGaps().replaced()).isEqualTo(allBatches);
+    assertThat(getGaps().listFirstCopies()).isEqualTo(allBatches);
+    assertThat(getGaps().replaced().getFirst().resends().firstSequence()).isEqualTo(6);
   }
 
   /** The writer that recorded it has crashed before the append, and the files have returned. */
@@ -146,7 +149,7 @@ class ReplacementTest {
   void batchWhoseFirstCopyIsOmittedIsStoredAlthoughNothingIsLost() {
     sendBatches(10);
     simulation.advanceTime(10_000);
-    recordGaps(new ReplicaGaps(List.of(), List.of(), List.of(), SECOND_BATCH));
+    recordGaps(new ReplicaGaps(List.of(), List.of(), List.of(), List.of(createReplacement(2, 4))));
 
     sendBatches(10);
     simulation.advanceTime(10_000);
@@ -160,9 +163,9 @@ class ReplacementTest {
   void resendThatCannotBeRecordedIsRefused() {
     sendBatches(10);
     simulation.advanceTime(10_000);
-    List<SequenceRange> replaced =
+    List<ReplicaGaps.Replacement> replaced =
         IntStream.range(0, ReplicaGaps.MAX_REPLACED_RANGE_COUNT)
-            .mapToObj(index -> new SequenceRange(100 + 2L * index, 101 + 2L * index))
+            .mapToObj(index -> createReplacement(100 + 2L * index, 101 + 2L * index))
             .toList();
     recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), replaced));
 
@@ -195,6 +198,35 @@ class ReplacementTest {
     assertThat(reply).isCompleted();
     assertThat(reply.resultNow().getFirst().endSequences()).containsExactly(4, 6);
     assertThat(reply.resultNow().getFirst().words()).containsExactly(7, 1, 7, 2);
+  }
+
+  @Test
+  void resendThatTheNewOwnerRefusesHidesNoFirstCopy() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of()));
+    PartitionMap moved = PartitionMap.createInitial(List.of(0)).moveTo(List.of(1), 1);
+
+    CompletableFuture<?> ack =
+        new MappedAppender(log, cluster.getNode("client").process())
+            .runAttempts(
+                _ -> moved,
+                10_000,
+                attempt ->
+                    attempt
+                        .findBatch(1, new BatchId(7, 1), 2)
+                        .thenCompose(_ ->
+                            CompletableFuture.failedFuture(
+                                new BatonException(ErrorCode.THROTTLED, "the quota is used"))));
+    simulation.advanceTime(5_000);
+
+    assertThat(ack.exceptionNow()).hasMessageContaining("quota");
+    assertThat(getGaps().replaced()).isEmpty();
+  }
+
+  private static ReplicaGaps.Replacement createReplacement(long firstSequence, long endSequence) {
+    return new ReplicaGaps.Replacement(
+        new SequenceRange(firstSequence, endSequence), new SequenceRange(6, 7));
   }
 
   private ReplicaGaps getGaps() {
