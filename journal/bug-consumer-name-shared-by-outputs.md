@@ -18,4 +18,5 @@ A graceful stop now also publishes the last commit. Without that, `abandon` coun
 
 **storefix-10 stays open.** Letting a checkpoint without an ID adopt the registration's would accept such a backup. But that checkpoint has the same content as one of an output that
 was removed before the finalization, which would then share the registration and lose events again. The refusal loses nothing.
+Recording a hash of the last checkpoint without an ID in the registration would accept exactly that one backup, and a removed output that stopped at the same positions. It was not built: it helps only until the log is trimmed past that checkpoint.
 `resumesFromFilesThatPrecedeTheFinalization` is expected to fail.

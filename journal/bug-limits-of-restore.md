@@ -71,3 +71,6 @@ A model reading the code saw that a rule's change was confirmed up to 200 ms bef
   which finalizes the upgrade, and a failure only omits IDs. An earlier bookie answers the search as an absent ledger.
 - **A backup with a damaged `metadata/image`** is not updated, by design: nothing else shows whose backup it is, or whether it has changes that the cluster lacks. The error names both remedies (`BackupTest`).
 - **K10's route.** Rebuilding routes from the log's segments is still untried. A segment names its successor only after a handoff; after a takeover or an evacuation, only the lost route has its end.
+  Recovering the earlier segment does not give that end: an evacuation cuts it at the last confirmed record, and the log may hold later ones, which the successor stores again. The successor's first record has the sequence and checksum of the cut,
+  so a rebuild is possible in principle, but needs a listing of all segments from both engines, and a choice among failed takeovers. It is a new recovery protocol, and was not built.
+- **K10's change of a key or rule without any working disk** cannot be fixed after the fact: every disk that had it is lost. Refusing the change instead would let full disks on the query nodes block a revocation.

@@ -8,7 +8,5 @@ If a placed peer lacks events, such a replica now takes that peer's checkpoint a
 
 Test: `RepairLimitsTest.unplacedReplicaWithoutItsManifestServesItsFiles`, which failed before.
 
-A repair on a full disk still waits for space, and says so in the status. Deleting the damaged file first would free it, but would give up that file's intact blocks before the copy is safe.
-
-A repair on a full disk still waits for space. Deleting the damaged file first was considered and not built. Replicas flush at different sequences, so the peer's files need more
-space than that frees, and the damaged file's intact blocks would be lost if the peer then failed.
+A repair on a full disk still waits for space, and says so in the status. Deleting the damaged file first was considered and not built. Replicas flush at different sequences, so the peer's files need more
+space than that frees, and the damaged file's intact blocks would be lost if the peer then failed. That would trade a wait for a possible loss, and a replica on a full disk could not flush afterwards either.
