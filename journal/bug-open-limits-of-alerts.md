@@ -55,7 +55,8 @@ The first version passed its tests, but not the finder's case. A trace showed tw
 requests; they now have the priority and share of retries. And working recipients were limited to 6 MiB, to keep the failing ones' backlog; that now applies only to the backlog of another rule.
 
 A model reading the fix found two faults of it, which the simulation confirmed. **rulefinal-2:** progress was recorded for each rule and URL, so a slow webhook of many rules looked dead in most of them, and lost notifications.
-**rulefinal-3:** a URL that had failed once got no request while others had backlogs, so it could not show its recovery. Its first request now has the full share.
+**rulefinal-3:** a URL that had failed once got no request while others had backlogs, so it could not show its recovery. Its first request now has the full share. So does one retry per second that is 5 s overdue,
+because retries had always starved in the same way.
 
 **Cost.** A failing recipient beside a working one loses notifications from 32 MiB, and no longer only after an hour. The working one may wait for the first minute of the failure, and a slow one delays the others for as long as it lags.
 A rule whose recipients all fail shows an old state, with a `problem`, while it waits. A dead recipient is tried every 30 s until it is removed.

@@ -23,6 +23,11 @@ final class DeliveryQueue {
   private static final int SERVER_DIVISOR = 6;
   private static final int REPEAT_DIVISOR = 8;
 
+  // A retry that is this overdue has the share of a first attempt. The interval between such
+  // retries bounds the requests that hanging targets take from the others.
+  private static final long OVERDUE_RETRY_MS = 5_000;
+  private static final long OVERDUE_RETRY_INTERVAL_MS = 1_000;
+
   private final Map<String, Delivery> refreshes = new LinkedHashMap<>();
   private final Set<String> busyChannels = new HashSet<>();
 
@@ -44,6 +49,7 @@ final class DeliveryQueue {
 
   private Map<String, Delivery> deliveries = Map.of();
   private long outboxVersion;
+  private long nextOverdueRetryMs = Long.MIN_VALUE;
 
   /** Follows the notifications of {@code environment} in {@code outbox}. */
   void updateDeliveries(Outbox outbox, String environment, long nowMs) {
@@ -136,19 +142,26 @@ final class DeliveryQueue {
    * Takes a request for {@code delivery}, if it is the environment's only one or within its share
    * of {@code freeCount}.
    */
-  boolean tryAcquireRequest(Delivery delivery, int freeCount) {
-    // A failing target's first request has the full share, or it could never show its recovery.
-    int availableCount =
-        delivery.isRepeat()
-                || (isLikelyToFail(delivery) && requestCounts.containsKey(delivery.getTarget()))
-            ? freeCount / REPEAT_DIVISOR
-            : freeCount;
+  boolean tryAcquireRequest(Delivery delivery, int freeCount, long nowMs) {
+    // A failing target's only request has the full share, or it could never show its recovery.
+    boolean isTargetIdle = !requestCounts.containsKey(delivery.getTarget());
+    boolean isOverdueRetry =
+        delivery.attemptCount > 0
+            && isTargetIdle
+            && nowMs - delivery.nextAttemptMs >= OVERDUE_RETRY_MS
+            && nowMs >= nextOverdueRetryMs;
+    boolean hasFullShare =
+        delivery.isRepeat() ? isOverdueRetry : isTargetIdle || !isLikelyToFail(delivery);
+    int availableCount = hasFullShare ? freeCount : freeCount / REPEAT_DIVISOR;
     if (!busyChannels.isEmpty()
         && (busyChannels.size() * ENVIRONMENT_DIVISOR >= availableCount
             || requestCounts.getOrDefault(delivery.getTarget(), 0) >= MAX_REQUESTS_PER_TARGET
             || requestCounts.getOrDefault(delivery.getServer(), 0) * SERVER_DIVISOR
                 >= availableCount)) {
       return false;
+    }
+    if (isOverdueRetry) {
+      nextOverdueRetryMs = nowMs + OVERDUE_RETRY_INTERVAL_MS;
     }
     busyChannels.add(delivery.channel);
     refreshes.remove(delivery.channel);

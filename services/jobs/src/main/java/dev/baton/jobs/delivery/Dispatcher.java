@@ -119,7 +119,10 @@ public final class Dispatcher {
       QueueCursor cursor = cursors.removeFirst();
       while (cursor.due().hasNext()) {
         Delivery delivery = cursor.due().next();
-        if (cursor.queue().tryAcquireRequest(delivery, maxRequestCount * 3 / 4 - requestCount)) {
+        if (cursor
+            .queue()
+            .tryAcquireRequest(
+                delivery, maxRequestCount * 3 / 4 - requestCount, loop.monotonicMs())) {
           startAttempt(state, cursor.queue(), delivery);
           cursors.addLast(cursor);
           break;

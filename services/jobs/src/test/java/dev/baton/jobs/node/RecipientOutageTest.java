@@ -280,6 +280,13 @@ class RecipientOutageTest extends SingleRuleFixture {
     assertThat(cluster.received)
         .filteredOn(sent -> sent.recipient().target().equals(TARGET))
         .anyMatch(sent -> sent.incident().source().group().key().equals("[1000]"));
+
+    simulation.advanceTime(20_000);
+    assertThat(cluster.received)
+        .as("retries of the requests that failed")
+        .filteredOn(sent -> sent.recipient().target().equals(TARGET))
+        .anyMatch(sent ->
+            sent.status() == FIRING && sent.incident().source().group().key().equals("[0]"));
   }
 
   @Test
