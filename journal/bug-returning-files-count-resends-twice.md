@@ -21,11 +21,14 @@ A model reviewing it saw two losses. If `restore --discard-log`, `abandon` or a 
 
 Each entry now has the partition's next sequence at the time of its record, and the replicas remove the entry once that sequence is lost. The sender's lookup records only after the append.
 
+That order had a fault of its own (storecheck-3 and logcheck-2, by two models reviewing it): without a quorum or past the limit, the batch was stored and then got 429. The first lookup now refuses in both cases, and a record that fails
+after the append gives 503.
+
 ## What remains
 
 The record and the append are two commits in two systems, so one order loses and the other duplicates. A writer that crashes between them, and a client that then gives up, leave the first copy a reported gap
 (`GapPublisherTest.firstCopyCountsIfItsResendWasNeverStored`, expected to fail). On the sender's path the same failure counts the batch twice. Adjacent batches share an entry, and a resend in another partition is judged by this one's gaps,
-so a later loss can also show first copies whose resends have survived. Only the range in the resend's own log record, read by the first copy's replicas, would be exact.
+so a later loss can also show first copies whose resends have survived. On the sender's path the recorded sequence follows the append, so in an idle partition any later `abandon` or `--discard-log` does that (storecheck-4); an earlier one could hide the only copy. Only the range in the resend's own log record, read by the first copy's replicas, would be exact.
 
 ## Rejected
 

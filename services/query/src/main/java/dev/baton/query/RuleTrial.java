@@ -60,8 +60,10 @@ public final class RuleTrial {
           dataset, columns, search -> runTrial(environment, search, SEARCH_TIMEOUT_MS));
       checkCalculations(environment, dataset, filters, combination, calculations);
     } catch (DerivedMetricException derivedMetric) {
-      throw new InvalidInputException(
-          Aggregate.describeDerivedMetric(derivedMetric), derivedMetric);
+      if (!derivedMetric.isDerivedField()) {
+        throw new InvalidInputException(
+            Aggregate.describeDerivedMetric(derivedMetric), derivedMetric);
+      }
     } catch (UnavailableException _) {
       // The rule's status reports a refused metric once the jobs meet it.
     }

@@ -115,8 +115,15 @@ final class AppendEndpoint {
     Batch batch = isLost ? request.batch().markReplacement() : request.batch();
     PartitionWriter writer = writing.writer();
     if (request.condition().isLookup()) {
-      if (isLost && batch.eventCount() > 0 && isReplacementUnrecorded(writing, request)) {
-        return recordReplacement(writing, request);
+      if (isLost && isReplacementUnrecorded(writing, request)) {
+        if (batch.eventCount() > 0) {
+          return recordReplacement(writing, request);
+        }
+        // The sender would store the resend before it learns that it cannot be recorded.
+        if (!host.metadata().isConnected()
+            || getGaps(request).replaced().size() >= ReplicaGaps.MAX_REPLACED_RANGE_COUNT) {
+          return declineUnrecorded(writing, request);
+        }
       }
       return writer
           .raiseFence(batch.environmentId(), request.condition().version())
@@ -174,12 +181,17 @@ final class AppendEndpoint {
             : CompletableFuture.allOf())
         .thenCompose(_ ->
             isReplacementUnrecorded(writing, request)
-                ? declineBatch(
-                    writing,
-                    AppendReply.Declined.Cause.THROTTLED,
-                    "this is the resend of a batch in a gap of partition %d, and cannot be recorded: the controllers have no quorum, or %d separate ranges were resent; start the controllers, or put the lost files back"
-                        .formatted(request.partition(), ReplicaGaps.MAX_REPLACED_RANGE_COUNT))
+                ? declineUnrecorded(writing, request)
                 : handleBatch(writing, request));
+  }
+
+  private static CompletableFuture<AppendReply> declineUnrecorded(
+      PartitionAgent.Writing writing, AppendRequest request) {
+    return declineBatch(
+        writing,
+        AppendReply.Declined.Cause.THROTTLED,
+        "this is the resend of a batch in a gap of partition %d, and cannot be recorded: the controllers have no quorum, or %d separate ranges were resent; start the controllers, or put the lost files back"
+            .formatted(request.partition(), ReplicaGaps.MAX_REPLACED_RANGE_COUNT));
   }
 
   private @Nullable String findRefusal(PartitionAgent.Writing writing, AppendRequest request) {

@@ -8,6 +8,8 @@ import dev.baton.scan.metric.MetricKind;
  * only before an upgrade is finalized.
  */
 public final class DerivedMetricException extends ConflictException {
+  private static final String FIELD_PREFIX = "the derived field ";
+
   /** Repeats the exception of another node. */
   public DerivedMetricException(String message) {
     super(message);
@@ -15,6 +17,15 @@ public final class DerivedMetricException extends ConflictException {
 
   DerivedMetricException(String field, MetricKind kind) {
     super("%s \"%s\"".formatted(describeCalculation(kind), field));
+  }
+
+  /** For a scan at feature level 1, which refuses derived fields in the same way. */
+  public static DerivedMetricException ofDerivedField(String name) {
+    return new DerivedMetricException(FIELD_PREFIX + "\"" + name + "\"");
+  }
+
+  public boolean isDerivedField() {
+    return String.valueOf(getMessage()).startsWith(FIELD_PREFIX);
   }
 
   private static String describeCalculation(MetricKind kind) {

@@ -1,7 +1,10 @@
 package dev.baton.log.map;
 
+import dev.baton.common.BatonException;
+import dev.baton.common.ErrorCode;
 import dev.baton.common.EventLoop;
 import dev.baton.common.Futures;
+import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Position;
@@ -162,7 +165,14 @@ public final class MappedAppender {
                           map.version(),
                           deadlineMs - loop.monotonicMs()))
                   .toList())
-          .thenApply(_ -> ack);
+          .thenApply(_ -> ack)
+          .exceptionallyCompose(failure ->
+              // A refusal would tell the client that nothing is stored.
+              CompletableFuture.failedFuture(
+                  Futures.unwrapCause(failure) instanceof BatonException cause
+                          && cause.code() == ErrorCode.THROTTLED
+                      ? new UnavailableException(String.valueOf(cause.getMessage()), cause)
+                      : failure));
     }
 
     private CompletableFuture<Ack> appendToOwner(Batch batch) {

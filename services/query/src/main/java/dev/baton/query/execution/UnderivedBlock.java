@@ -27,7 +27,7 @@ record UnderivedBlock(StoredBlock stored) implements StoredBlock {
         .openBlock()
         .withDerivedFieldListener(name -> {
           // Every coordinator turns this exception into a 409.
-          throw new DerivedMetricException("the derived field \"" + name + "\"");
+          throw DerivedMetricException.ofDerivedField(name);
         });
   }
 

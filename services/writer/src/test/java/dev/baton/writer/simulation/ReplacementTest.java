@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.common.BatonException;
 import dev.baton.common.ErrorCode;
+import dev.baton.common.UnavailableException;
 import dev.baton.log.Batch;
 import dev.baton.log.BatchId;
 import dev.baton.log.Checkpoint;
@@ -163,11 +164,7 @@ class ReplacementTest {
   void resendThatCannotBeRecordedIsRefused() {
     sendBatches(10);
     simulation.advanceTime(10_000);
-    List<ReplicaGaps.Replacement> replaced =
-        IntStream.range(0, ReplicaGaps.MAX_REPLACED_RANGE_COUNT)
-            .mapToObj(index -> createReplacement(100 + 2L * index, 101 + 2L * index))
-            .toList();
-    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), replaced));
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), createMaxReplacements()));
 
     List<CompletableFuture<Position>> acks = sendBatches(10);
     simulation.advanceTime(10_000);
@@ -201,6 +198,48 @@ class ReplacementTest {
   }
 
   @Test
+  void newOwnerStoresNoResendThatCannotBeRecorded() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), createMaxReplacements()));
+    PartitionMap moved = PartitionMap.createInitial(List.of(0)).moveTo(List.of(1), 1);
+
+    CompletableFuture<?> ack =
+        new MappedAppender(log, cluster.getNode("client").process())
+            .appendBatch(_ -> moved, new Batch(new BatchId(7, 1), 1, 2, new byte[10]), 10_000);
+    simulation.advanceTime(5_000);
+
+    assertThat(ack.exceptionNow()).hasMessageContaining("cannot be recorded");
+    assertThat(readBatches(1)).isEmpty();
+  }
+
+  @Test
+  void storedResendThatCannotBeRecordedHasAnUnknownOutcome() {
+    sendBatches(10);
+    simulation.advanceTime(10_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of()));
+    PartitionMap moved = PartitionMap.createInitial(List.of(0)).moveTo(List.of(1), 1);
+    CompletableFuture<Void> limitReached = new CompletableFuture<>();
+
+    CompletableFuture<?> ack =
+        new MappedAppender(log, cluster.getNode("client").process())
+            .runAttempts(
+                _ -> moved,
+                20_000,
+                attempt ->
+                    attempt
+                        .appendBatch(new Batch(new BatchId(7, 1), 1, 2, new byte[10]))
+                        .thenCombine(limitReached, (stored, _) -> stored));
+    simulation.advanceTime(2_000);
+    recordGaps(new ReplicaGaps(SECOND_BATCH, List.of(), List.of(), createMaxReplacements()));
+    limitReached.complete(null);
+    simulation.advanceTime(5_000);
+
+    assertThat(ack.exceptionNow()).isInstanceOf(UnavailableException.class);
+    assertThat(readBatches(1)).hasSize(1);
+  }
+
+  @Test
   void resendThatTheNewOwnerRefusesHidesNoFirstCopy() {
     sendBatches(10);
     simulation.advanceTime(10_000);
@@ -222,6 +261,12 @@ class ReplacementTest {
 
     assertThat(ack.exceptionNow()).hasMessageContaining("quota");
     assertThat(getGaps().replaced()).isEmpty();
+  }
+
+  private static List<ReplicaGaps.Replacement> createMaxReplacements() {
+    return IntStream.range(0, ReplicaGaps.MAX_REPLACED_RANGE_COUNT)
+        .mapToObj(index -> createReplacement(100 + 2L * index, 101 + 2L * index))
+        .toList();
   }
 
   private static ReplicaGaps.Replacement createReplacement(long firstSequence, long endSequence) {
