@@ -277,3 +277,4 @@ code of its time, so some names in it no longer exist.
 - [flakes-4: A test damaged a record that its bookie did not have yet](bug-third-bookie-lags-in-test.md)
 - [ledger-3, ledger-4: a bookie whose disk hung counted as healthy](bug-hung-bookie-disk.md)
 - [manual-5: a bookie of 0.1.0 starts after the finalization](bug-old-bookie-starts-after-finalization.md)
+- [flakes-5, flakes-6: Two rare failures of tests that remain](bug-rare-test-failures.md)

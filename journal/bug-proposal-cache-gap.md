@@ -2,7 +2,7 @@
 
 **Found by** a model that repeated the controllers' tests on busy cores.
 
-**How it showed.** In about one of 15 runs of the package, `ControllerStartTest` failed while it stopped the leader: `Committed proposal cached out of order: 0x100000006 is not the
+**How it showed.** In 2 of 23 runs of the package, `ControllerStartTest` or `ControllerReadinessTest` failed while it stopped a server: `Committed proposal cached out of order: 0x100000006 is not the
 next proposal of 0x100000004`. It was not seen on real processes.
 
 **Cause.** A ZooKeeper server that stops leading or following replays the rest of its log, without waiting for its commit thread. That thread applies a transaction to the tree, and
@@ -14,3 +14,5 @@ start of an epoch it notices nothing, and as the next leader it could synchroniz
 **Cost.** One object and one uncontended lock per transaction.
 
 **Test.** `DurableSnapshotLogTest.replayCachesTheTransactionThatTheCommitThreadHasOnlyApplied` orders the steps by hand. Both of its cases fail without the fix.
+
+**After the fix,** 41 runs of the package under the same load passed.
