@@ -16,7 +16,7 @@ That list is at the end of a file, so a truncation or one bad sector there lost 
 An earlier analysis rejected that, because tenants control the scanned bytes. The copy therefore starts with a hash of the cluster's random ID, which no tenant sees, and must name its own offset.
 Such a file keeps only the sequences of intact blocks, because an environment whose copy is lost may have had any other.
 
-It costs 58 bytes for each environment and file. All releases read by offset, so it needs no feature level.
+It costs 58 bytes for each environment and file. It is a change of the format, so it is written from feature level 4.
 
 Tests: `RepairLimitsTest.acceptedLossKeepsTheBlocksOfAFileWithADamagedDirectory`, which was expected to fail, `acceptedLossKeepsTheEnvironmentsBeforeTheEndOfATruncatedFile`, and
 `BatchIdFilesTest.restoreKeepsTheBlocksOfABackupsFileThatHasLostItsEnd`.
@@ -24,7 +24,7 @@ Tests: `RepairLimitsTest.acceptedLossKeepsTheBlocksOfAFileWithADamagedDirectory`
 ## What remains
 
 - More than 1,024 ranges. Each is a permanent open file, and a gap in every answer. One file with holes would avoid the first, but filling a hole later would interleave two files, which neither scans nor merges can do.
-- A damaged list of environments in a file of an earlier release. No block or index names its environment there, and a guess could show events to another tenant.
+- A damaged list of environments in a file written below feature level 4. No block or index names its environment there, and a guess could show events to another tenant.
 - A damaged list in a file that no manifest describes. Its label is found through that list, and nothing else has the file's arrival time, which retention needs.
   `RepairLimitsTest.fileWithADamagedDirectoryAndNoManifestKeepsItsBlocks` is expected to fail.
 

@@ -119,6 +119,8 @@ public enum Feature {
   FLUSH_PROGRESS(4),
   /** Replicas record their gaps, and writers store a resent batch of one as a replacement. */
   REPLICA_GAPS(4),
+  /** Data files repeat each environment's directory entry before its index. */
+  ENVIRONMENT_MARKERS(4),
   /** A manifest lists the deletions that its files reflect. */
   RECORDED_ERASURES(4),
   EVACUATION(2);

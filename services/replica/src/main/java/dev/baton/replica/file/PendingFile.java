@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data file that is being written, under a temporary name. Closing it before {@link #finishFile}
@@ -16,6 +17,7 @@ public final class PendingFile implements Closeable {
   private final String clusterId;
   private final int partition;
   private final long id;
+  private final boolean hasMarkers;
   private final Consumer<String> onLeftover;
   private final ShardDirectory.OutputFile output;
   private final CRC32C checksum = new CRC32C();
@@ -28,6 +30,7 @@ public final class PendingFile implements Closeable {
       String clusterId,
       int partition,
       long id,
+      boolean hasMarkers,
       Consumer<String> onLeftover)
       throws IOException {
     this.onLeftover = onLeftover;
@@ -35,6 +38,7 @@ public final class PendingFile implements Closeable {
     this.partition = partition;
     this.directory = directory;
     this.id = id;
+    this.hasMarkers = hasMarkers;
     this.output = directory.createFile(id + TEMPORARY_SUFFIX);
   }
 
@@ -52,8 +56,9 @@ public final class PendingFile implements Closeable {
     sizeBytes += bytes.length;
   }
 
-  EnvironmentMarkers createMarkers() {
-    return new EnvironmentMarkers(clusterId, partition);
+  /** Returns null below feature level 4. */
+  @Nullable EnvironmentMarkers createMarkers() {
+    return hasMarkers ? new EnvironmentMarkers(clusterId, partition) : null;
   }
 
   FileLabel createLabel(FileInfo.Content content) {

@@ -219,7 +219,12 @@ public final class ShardFiles {
               .formatted(directory, usableBytes, expectedBytes + RESERVED_BYTES));
     }
     return new PendingFile(
-        directory, storage.clusterId(), partition, lastFileId.incrementAndGet(), this::addLeftover);
+        directory,
+        storage.clusterId(),
+        partition,
+        lastFileId.incrementAndGet(),
+        storage.features().isEnabled(Feature.ENVIRONMENT_MARKERS),
+        this::addLeftover);
   }
 
   /** Returns the free space of the disk. Blocks. */

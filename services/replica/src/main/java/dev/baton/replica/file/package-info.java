@@ -9,7 +9,7 @@
  * ID.data     = environment* BLBL(JSON of FileLabel) labelLength:4
  *               BDIR(directoryEntry*) directoryLength:4
  * environment = (block BADR(batch*))* marker? BIDX(indexEntry*)   blocks in sequence order
- * marker      = tag:16 BDIR(directoryEntry)                   see EnvironmentMarkers
+ * marker      = tag:16 BDIR(directoryEntry)                   from feature level 4
  * batch       = firstRow:4 firstSequence:8 epoch:4 offset:8
  * indexEntry  = blockOffset:8 blockLength:4 addressLength:4 endSequence:8
  *               rowCount:4 minTimeNs:8 maxTimeNs:8 decodedBytes:4

@@ -1,5 +1,6 @@
 package dev.baton.replica.lifecycle;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repairs for which a source or space is scarce. */
 class RepairLimitsTest extends ReplicaScenario {
@@ -182,6 +185,19 @@ class RepairLimitsTest extends ReplicaScenario {
         });
 
     assertThat(readEvents(node)).hasSize(5);
+  }
+
+  /** Each marker has the directory's magic. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "4, 2"})
+  void filesHaveMarkersOnlyFromFeatureLevelFour(int featureLevel, int magicCount) {
+    cluster.setFeatureLevel(featureLevel);
+    SimulatedQueryNode node = startPlacedNode(UNLIMITED);
+    appendAndTrim();
+
+    assertThat(new String(node.disk.readFile(0, "1.data"), ISO_8859_1).split("BDIR", -1))
+        .hasSize(magicCount + 1);
+    assertThat(readEvents(node)).isEqualTo(listLoggedEvents());
   }
 
   @Test
