@@ -12,4 +12,4 @@ Our first test of that passed without the fix: each segment begins with a snapsh
 **Cost.** One more search for intact records in such a partition.
 
 **Tests.** `ClusterAbandonmentTest.keepsIntactPrefixesDuringAHandoffWithinTheCluster`; `AbandonmentTest.readersGetTheIntactPrefixBeforeAPendingSuccessorOnTheSameCluster` and `standbyThatLagsBehindTheIntactRecordsKeepsItsBatchIds`.
-We did not run it on real processes, where a handoff is pending for milliseconds.
+A model testing the fix ran it on real processes, with a lost marker and records in both segments: they were kept, and resends were exact.

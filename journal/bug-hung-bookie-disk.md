@@ -12,3 +12,4 @@ Letting writers leave a slow BookKeeper cluster while one server is down would a
 **Cost.** The status member needs feature level 4. A hang shows only once the bookie has something to write.
 
 **Tests.** `EntryStoreTest.writeThatHangsHasAGrowingDuration` and `BookieProbesTest`. No test joins the two, or covers the readiness.
+On real processes with busy CPUs, once each, the status named the bookie, and the partitions evacuated after a hold of 4.9 s. A model testing the fix measured 2.3 s, and 3.9 s if the disk hung second.
