@@ -9,6 +9,8 @@ A model auditing `abandon` read this in the code, and tests confirmed it. Nothin
 **A second bug.** A standby that lagged behind the intact records replayed them into a new state, and dropped its own IDs. The replicas are asked only for later ones, so the resends of batches that they had were stored twice. The standby's IDs are now merged in.
 Our first test of that passed without the fix: each segment begins with a snapshot, whose first slice holds 1,024 IDs.
 
+**logcheck-3.** A model testing the fix saw the audit report two mismatches afterwards. The jobs had followed the real marker before its loss, and the abandoned segment ends above that. The audit now omits such a reader (`HandoffAuditTest`); its script was not run again.
+
 **Cost.** One more search for intact records in such a partition.
 
 **Tests.** `ClusterAbandonmentTest.keepsIntactPrefixesDuringAHandoffWithinTheCluster`; `AbandonmentTest.readersGetTheIntactPrefixBeforeAPendingSuccessorOnTheSameCluster` and `standbyThatLagsBehindTheIntactRecordsKeepsItsBatchIds`.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the log cluster of {@code epoch}
  * @param target the log cluster of {@code nextEpoch}
  * @param reason why the epoch was evacuated
- * @param consumers omits those that started after the boundary
+ * @param consumers omits those that started after the boundary, or followed a lost marker
  */
 public record HandoffAudit(
     int partition,
@@ -79,6 +79,7 @@ public record HandoffAudit(
                 consumers.stream()
                     .flatMap(
                         consumer -> compareBoundary(consumer, route.partition(), expected).stream())
+                    .filter(result -> !hasFollowedLostMarker(result, end))
                     .toList()));
       }
     }
@@ -87,6 +88,14 @@ public record HandoffAudit(
 
   public long countConsumers(State state) {
     return consumers.stream().filter(result -> result.state() == state).count();
+  }
+
+  /** The abandonment of a lost writer's segment may end it above a marker that a reader had. */
+  private static boolean hasFollowedLostMarker(ConsumerResult result, Checkpoint end) {
+    Long sequence = result.sequence();
+    return end.position().offset() == SegmentState.Abandoned.UNKNOWN_OFFSET
+        && sequence != null
+        && sequence < end.sequence();
   }
 
   private static @Nullable Ending determineEnding(SegmentState state) {
