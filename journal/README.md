@@ -116,8 +116,8 @@ code of its time, so some names in it no longer exist.
 - [K19, K20: Metric answers rested on guesses that they did not report](bug-metric-guesses-without-warning.md)
 - [apps-2: Filters missed doubles in arrays and objects from MessagePack and OTLP](bug-nested-double-spelling.md)
 - [manual-2: A controller that was cut off silenced Prometheus alerts](bug-cut-controller-silences-alerts.md)
-- [ledger-2: Writers behind an MTU black hole are not replaced](bug-mtu-black-hole.md)
-- [K39: The extraction of a large nested field can exceed its pool](bug-extraction-exceeds-pool.md)
+- [ledger-2: Writers behind an MTU black hole are not replaced (open)](bug-mtu-black-hole.md)
+- [K39: The extraction of a large nested field can exceed its pool (open)](bug-extraction-exceeds-pool.md)
 - [rulecheck-3: A filter on a metric's value changed what its other points meant](bug-filters-on-metric-values.md)
 - [K1: a rebooted log server took a peer's silence as proof](bug-rebooted-log-server-trusts-timeout.md)
 - [opsfix-3, K20, K21, K22, K57, operator-8: Alerts judged incomplete data, and dropped notifications silently](bug-open-limits-of-alerts.md)
@@ -278,3 +278,4 @@ code of its time, so some names in it no longer exist.
 - [ledger-3, ledger-4: a bookie whose disk hung counted as healthy](bug-hung-bookie-disk.md)
 - [manual-5: a bookie of 0.1.0 starts after the finalization](bug-old-bookie-starts-after-finalization.md)
 - [flakes-5, flakes-6: Two rare failures of tests that remain](bug-rare-test-failures.md)
+- [K48: After a pause of all ingest nodes, acks can take over 5 s](bug-stall-after-long-pause.md)
