@@ -28,7 +28,7 @@ after the append gives 503.
 
 The record and the append are two commits in two systems, so one order loses and the other duplicates. A writer that crashes between them, and a client that then gives up, leave the first copy a reported gap
 (`GapPublisherTest.firstCopyCountsIfItsResendWasNeverStored`, expected to fail). On the sender's path the same failure counts the batch twice. Adjacent batches share an entry, and a resend in another partition is judged by this one's gaps,
-so a later loss can also show first copies whose resends have survived. On the sender's path the recorded sequence follows the append, so in an idle partition any later `abandon` or `--discard-log` does that (storecheck-4); an earlier one could hide the only copy. Only the range in the resend's own log record, read by the first copy's replicas, would be exact.
+so a later loss can also show first copies whose resends have survived. On the sender's path the recorded sequence follows the append, so in an idle partition any later `abandon` or `--discard-log` does that (storecheck-4); an earlier one could hide the only copy. A model testing the fix saw 63 of 60 events after `--discard-log` had lost the resend of an adjacent batch. Only the range in the resend's own log record, read by the first copy's replicas, would be exact.
 
 ## Rejected
 
